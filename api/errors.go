@@ -1,0 +1,88 @@
+// Package api is Tidemark's wire contract: the .proto files, the code
+// generated from them, and the reasons that an error can have.
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+)
+
+// LeaderHeader is set on a reply that was relayed. It has the URL of the node
+// that answered, where the next call for that shard should go.
+const LeaderHeader = "Tidemark-Leader"
+
+// A Reason says why a call failed. It starts the error's message.
+type Reason string
+
+// The reasons are explained at the top of repository.proto.
+const (
+	InvalidArgument  Reason = "invalid_argument"
+	TokenMismatch    Reason = "token_mismatch"
+	TokenExpired     Reason = "token_expired"
+	LayerCondemned   Reason = "layer_condemned"
+	LayerNotSealed   Reason = "layer_not_sealed"
+	ChainTooDeep     Reason = "chain_too_deep"
+	HolderFenced     Reason = "holder_fenced"
+	NotFound         Reason = "not_found"
+	SnapshotDeleted  Reason = "snapshot_deleted"
+	Unauthenticated  Reason = "unauthenticated"
+	PermissionDenied Reason = "permission_denied"
+	Overloaded       Reason = "overloaded"
+	Unavailable      Reason = "unavailable"
+)
+
+var codes = map[Reason]connect.Code{
+	InvalidArgument:  connect.CodeInvalidArgument,
+	TokenMismatch:    connect.CodeInvalidArgument,
+	TokenExpired:     connect.CodeFailedPrecondition,
+	LayerCondemned:   connect.CodeFailedPrecondition,
+	LayerNotSealed:   connect.CodeFailedPrecondition,
+	ChainTooDeep:     connect.CodeFailedPrecondition,
+	HolderFenced:     connect.CodeFailedPrecondition,
+	NotFound:         connect.CodeNotFound,
+	SnapshotDeleted:  connect.CodeNotFound,
+	Unauthenticated:  connect.CodeUnauthenticated,
+	PermissionDenied: connect.CodePermissionDenied,
+	Overloaded:       connect.CodeResourceExhausted,
+	Unavailable:      connect.CodeUnavailable,
+}
+
+// Retryable reports whether the outcome is still open, so that the call
+// should be sent again with the same token.
+func (r Reason) Retryable() bool { return r == Unavailable || r == Overloaded }
+
+// Errorf returns an error with the reason's code, prefix and typed detail.
+func Errorf(r Reason, format string, args ...any) error {
+	err := connect.NewError(codes[r], errors.New(string(r)+": "+fmt.Sprintf(format, args...)))
+	if detail, bad := connect.NewErrorDetail(&ErrorDetail{Reason: string(r)}); bad == nil {
+		err.AddDetail(detail)
+	}
+	return err
+}
+
+// ReasonOf returns the reason of err, or "" for nil. An error that does not
+// come from a node, such as a broken connection, is Unavailable.
+func ReasonOf(err error) Reason {
+	if err == nil {
+		return ""
+	}
+	if r, ok := StatedReason(err); ok {
+		return r
+	}
+	return Unavailable
+}
+
+// StatedReason returns the reason in err's typed detail, if it has one.
+func StatedReason(err error) (Reason, bool) {
+	if ce, ok := errors.AsType[*connect.Error](err); ok {
+		for _, d := range ce.Details() {
+			value, _ := d.Value()
+			if detail, ok := value.(*ErrorDetail); ok {
+				return Reason(detail.Reason), true
+			}
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,31 @@
+// Command tidemark is the whole product: a node, a local cluster, the client
+// and the tools that measure and test them. Each command has a file here.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// root is the top command. Each command's file adds itself in an init.
+var root = &cobra.Command{
+	Use:           "tidemark",
+	Short:         "A snapshot repository for microVM sandboxes that reclaims storage while users keep working",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "tidemark:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,168 @@
+// Package config reads a node's configuration file.
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"net/url"
+	"os"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Node is the configuration of one node.
+type Node struct {
+	// URL is where clients and other nodes reach this node, and is its name.
+	URL string `toml:"url"`
+	// Listen is the address to bind. It defaults to the host and port of URL.
+	Listen string `toml:"listen,omitempty"`
+	Dir    string `toml:"dir"`
+
+	// Founders are the URLs of the cluster's first nodes, the same on every
+	// node. A node that is not among them joins through them.
+	Founders []string `toml:"founders"`
+	Shards   int      `toml:"shards"`
+	// Replicas is how many copies each shard should have, if there are that many nodes.
+	Replicas int `toml:"replicas"`
+	// ReplaceAfter is how long a node is silent before its replicas move to others.
+	ReplaceAfter time.Duration `toml:"replace_after"`
+	// CacheMiB bounds the memory that the node's replicas use for rows.
+	CacheMiB int `toml:"cache_mib"`
+
+	// Stores are the repository's buckets. Their number and order never change.
+	Stores    []Store   `toml:"store"`
+	Collector Collector `toml:"collector"`
+	Testing   Testing   `toml:"testing,omitempty"`
+}
+
+// Store is a bucket and the way to reach it.
+type Store struct {
+	URL       string `toml:"url" json:"url"`
+	Bucket    string `toml:"bucket" json:"bucket"`
+	Region    string `toml:"region,omitempty" json:"region,omitempty"`
+	AccessKey string `toml:"access_key" json:"access_key"`
+	SecretKey string `toml:"secret_key" json:"secret_key"`
+}
+
+// Collector paces the background work. No promise of safety depends on it.
+type Collector struct {
+	// TokenWindow is how long a request can be retried, at least, and how
+	// long a deleted layer or snapshot is remembered.
+	TokenWindow time.Duration `toml:"token_window"`
+	// MarkRest is the pause between two full marks.
+	MarkRest time.Duration `toml:"mark_rest"`
+	// ReconcileRest is the pause between two listings of the bucket.
+	ReconcileRest time.Duration `toml:"reconcile_rest"`
+}
+
+// Testing has the switches that benchmarks and fault tests need.
+type Testing struct {
+	// Filler lets an admin load rows that have no objects.
+	Filler bool `toml:"filler,omitempty"`
+	// ClockFile names a file with a duration, such as "-3h", that is added to
+	// the node's wall clock. It is read again ten times a second.
+	ClockFile string `toml:"clock_file,omitempty"`
+	// FullMarkOnly turns the incremental mark off.
+	FullMarkOnly bool `toml:"full_mark_only,omitempty"`
+}
+
+// Default returns the settings that a file need not state.
+func Default() Node {
+	return Node{
+		Shards:       4,
+		Replicas:     3,
+		ReplaceAfter: 2 * time.Minute,
+		CacheMiB:     1024,
+		Collector: Collector{
+			TokenWindow:   time.Hour,
+			MarkRest:      5 * time.Minute,
+			ReconcileRest: 10 * time.Minute,
+		},
+	}
+}
+
+// Load reads and checks a file.
+func Load(path string) (Node, error) {
+	n := Default()
+	meta, err := toml.DecodeFile(path, &n)
+	if err == nil {
+		if unknown := meta.Undecoded(); len(unknown) > 0 {
+			err = fmt.Errorf("%s: no such key; docs/configuration.md lists them", unknown[0])
+		} else {
+			err = n.complete()
+		}
+	}
+	if err != nil {
+		return Node{}, fmt.Errorf("config %s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Save writes a file that only its owner can read, because it has secrets.
+func (n Node) Save(path string) error {
+	var text bytes.Buffer
+	if err := toml.NewEncoder(&text).Encode(n); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o600)
+}
+
+// complete checks the settings and fills in those that follow from others.
+func (n *Node) complete() error {
+	self, err := parseURL("url", n.URL)
+	if err != nil {
+		return err
+	}
+	if n.Listen == "" {
+		n.Listen = self.Host
+	}
+	if len(n.Founders) == 0 {
+		n.Founders = []string{n.URL}
+	}
+	seen := map[string]bool{}
+	for _, founder := range n.Founders {
+		if _, err := parseURL("founders", founder); err != nil {
+			return err
+		}
+		if seen[founder] {
+			return fmt.Errorf("founders: %s is there twice; list each node once", founder)
+		}
+		seen[founder] = true
+	}
+	for _, s := range n.Stores {
+		if _, err := parseURL("store.url", s.URL); err != nil {
+			return err
+		}
+		if s.Bucket == "" {
+			return fmt.Errorf("store.bucket: name the bucket at %s", s.URL)
+		}
+	}
+	switch {
+	case n.Dir == "":
+		return fmt.Errorf("dir: name a directory for this node's replicas")
+	case n.Shards < 1 || n.Shards > ids.MaxShards:
+		return fmt.Errorf("shards: use 1 to %d", ids.MaxShards)
+	case n.Replicas != 1 && n.Replicas != 3 && n.Replicas != 5:
+		return fmt.Errorf("replicas: use 1, 3 or 5")
+	case n.ReplaceAfter < time.Second:
+		return fmt.Errorf(`replace_after: use a duration of "1s" or more`)
+	case n.CacheMiB < 16:
+		return fmt.Errorf("cache_mib: use 16 or more")
+	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:
+		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url, bucket, access_key and secret_key", ids.Spreads)
+	case n.Collector.TokenWindow < time.Second:
+		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
+	}
+	return nil
+}
+
+func parseURL(key, text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.Path != "" {
+		return nil, fmt.Errorf(`%s: %q is not like "http://host:7401"; give a scheme, a host and no path`, key, text)
+	}
+	return u, nil
+}

@@ -1,0 +1,77 @@
+// Package engine is the seam between the catalog and whatever stores and
+// replicates it. An engine knows keys, values and guards, and no catalog rule.
+// Package enginetest has the suite that every engine must pass.
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// ErrStale means that a commit's guard did not match, and it had no effect.
+// After any other error from a commit, its outcome is unknown.
+var ErrStale = errors.New("another commit or a newer arbiter came first")
+
+// A Reader reads ordered keys. Keys start with a printable ASCII character;
+// an engine may keep its own records under any other.
+type Reader interface {
+	// Get returns the key's value, which the caller may keep.
+	Get(key []byte) (value []byte, found bool, err error)
+
+	// Scan visits the keys in [from, to) in order, from one consistent view,
+	// until visit returns false. Both slices are valid only during the visit.
+	Scan(from, to []byte, visit func(key, value []byte) bool) error
+}
+
+// A Guard is the condition of a commit: the shard's epoch is Epoch, and
+// exactly Seq commits have been made in that epoch (invariant I1).
+type Guard struct {
+	Epoch, Seq uint64
+}
+
+// A Shard is one shard's rows. It is safe for concurrent use, also after its
+// node has stopped leading, when calls may fail.
+//
+// Its reads see only committed batches, whole. They include everything before
+// a Begin or a commit that has succeeded on this Shard, and may be stale
+// beyond that: only a later commit proves that a read was current.
+type Shard interface {
+	Reader
+
+	// Begin commits a new epoch, higher than any before, with Seq 0.
+	Begin(ctx context.Context) (epoch uint64, err error)
+
+	// Commit starts to write the batch, atomically, if the guard matches. It
+	// does not wait, and commits take effect in the order of their calls, so
+	// several may be in flight. An empty batch is committed like any other.
+	// The caller calls wait exactly once. It returns nil when the batch is
+	// durable, and returns within a few seconds whatever happens.
+	Commit(guard Guard, batch *Batch) (wait func() error)
+}
+
+// A Lead function arbitrates a shard until ctx ends.
+type Lead func(ctx context.Context, id ids.Shard, shard Shard)
+
+// An Engine is one node's part of a replicated catalog.
+type Engine interface {
+	// Run works until ctx ends or the engine fails for good. Whenever this
+	// node should try to arbitrate a shard, it calls lead in a goroutine, and
+	// ends that call's context when it should stop. Calls for one shard do
+	// not overlap on one node, but may on different nodes.
+	Run(ctx context.Context, lead Lead) error
+
+	// Leader returns the URL of the node that probably leads a shard, or "".
+	// It does not block.
+	Leader(id ids.Shard) string
+
+	// Nodes returns the URLs of the nodes that this one knows, and Shards how
+	// many shards it knows of. Both may be stale.
+	Nodes() []string
+	Shards() int
+
+	// Trouble returns why nothing should be deleted on a shard that this node
+	// leads, such as replicas that differ, or nil.
+	Trouble(id ids.Shard) error
+}

@@ -1,0 +1,36 @@
+package ids
+
+import (
+	"fmt"
+
+	"github.com/google/uuid"
+)
+
+// A Token is the UUIDv7 that identifies one request across its retries.
+// Tokens sort by the time at which they were made.
+type Token [16]byte
+
+// NewToken returns a fresh token for the present time.
+func NewToken() Token { return Token(uuid.Must(uuid.NewV7())) }
+
+// TokenAt returns a token for a time, made unique by the other two values.
+func TokenAt(unixMilli int64, shard Shard, serial uint64) Token {
+	var t Token
+	be.PutUint64(t[:], uint64(unixMilli)<<16|0x7000|uint64(shard))
+	be.PutUint64(t[8:], 1<<63|serial)
+	return t
+}
+
+// ParseToken reads a token in the usual form of a UUID.
+func ParseToken(s string) (Token, error) {
+	u, err := uuid.Parse(s)
+	if err != nil || len(s) != 36 || u.Version() != 7 || u.Variant() != uuid.RFC4122 {
+		return Token{}, fmt.Errorf("%.64q is not a UUIDv7; make one for each request and send it again with every retry", s)
+	}
+	return Token(u), nil
+}
+
+func (t Token) String() string { return uuid.UUID(t).String() }
+
+// UnixMilli returns the time in the token.
+func (t Token) UnixMilli() int64 { return int64(be.Uint64(t[:]) >> 16) }

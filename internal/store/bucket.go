@@ -1,0 +1,63 @@
+// Package store talks to S3-compatible buckets.
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+)
+
+// What a bucket can say for certain. Any other error decides nothing.
+var (
+	ErrMissing  = errors.New("no such object")
+	ErrExists   = errors.New("the object already exists")
+	ErrMismatch = errors.New("the object does not have the declared size and checksum")
+)
+
+// An Object is an entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+}
+
+// An Upload is a multipart upload that was neither completed nor aborted.
+type Upload struct {
+	Key, ID string
+}
+
+// A Transfer is a request that needs no credentials.
+type Transfer struct {
+	URL     string
+	Headers map[string]string
+}
+
+// A Bucket is the part of S3 that Tidemark uses. It is safe for concurrent
+// use. A call makes one attempt, and the caller decides whether to repeat it.
+type Bucket interface {
+	// Create stores a small object, unless it exists (ErrExists).
+	Create(ctx context.Context, key string, data []byte) error
+
+	// Open reads an object (or fails with ErrMissing).
+	Open(ctx context.Context, key string) (io.ReadCloser, error)
+
+	// Verify returns nil if the object is durably there with this size and
+	// checksum, and ErrMissing or ErrMismatch if it is certainly not.
+	Verify(ctx context.Context, key string, size int64, sha256 [32]byte) error
+
+	// Delete removes up to 1,000 objects. It returns an error for each key,
+	// nil only where the store said that this very key is gone.
+	Delete(ctx context.Context, keys []string) []error
+
+	// List returns the next keys under a prefix after a key, in order.
+	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)
+
+	// Uploads lists the unfinished multipart uploads under a prefix.
+	Uploads(ctx context.Context, prefix string) ([]Upload, error)
+	Abort(ctx context.Context, upload Upload) error
+
+	// PresignPut allows one create-only upload of exactly these bytes.
+	// Neither it nor PresignGet uses the network.
+	PresignPut(key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
+	PresignGet(key string, valid time.Duration) (Transfer, error)
+}
