@@ -1,0 +1,88 @@
+// Package memory is a shard that lives in memory, for the tests of whatever
+// stands on an engine.
+package memory
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+// A Shard is an engine.Shard whose commits take effect at once.
+type Shard struct {
+	mu    sync.Mutex
+	rows  *btree.Map[string, []byte]
+	guard engine.Guard
+}
+
+// New returns an empty shard.
+func New() *Shard { return &Shard{rows: new(btree.Map[string, []byte])} }
+
+// Get implements engine.Reader.
+func (s *Shard) Get(key []byte) ([]byte, bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	value, found := s.rows.Get(string(key))
+	return bytes.Clone(value), found, nil
+}
+
+// Scan implements engine.Reader. It walks a lazy copy of the tree, so visit
+// may call the shard.
+func (s *Shard) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	s.mu.Lock()
+	view := s.rows.Copy()
+	s.mu.Unlock()
+	view.Ascend(string(from), func(key string, value []byte) bool {
+		return key < string(to) && visit([]byte(key), value)
+	})
+	return nil
+}
+
+// Begin implements engine.Shard.
+func (s *Shard) Begin(context.Context) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.guard = engine.Guard{Epoch: s.guard.Epoch + 1}
+	return s.guard.Epoch, nil
+}
+
+// Commit implements engine.Shard.
+func (s *Shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	err := s.commit(guard, batch)
+	return func() error { return err }
+}
+
+func (s *Shard) commit(guard engine.Guard, batch *engine.Batch) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if guard != s.guard {
+		return engine.ErrStale
+	}
+	next := s.rows.Copy()
+	err := batch.Each(func(op engine.Op, key, value []byte) error {
+		switch op {
+		case engine.Put:
+			next.Set(string(key), bytes.Clone(value))
+		case engine.Delete:
+			next.Delete(string(key))
+		case engine.DeleteRange:
+			next.Copy().Ascend(string(key), func(doomed string, _ []byte) bool {
+				if doomed >= string(value) {
+					return false
+				}
+				next.Delete(doomed)
+				return true
+			})
+		}
+		return nil
+	})
+	if err == nil {
+		s.rows = next
+		s.guard.Seq++
+	}
+	return err
+}
