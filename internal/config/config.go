@@ -87,13 +87,9 @@ func Default() Node {
 // Load reads and checks a file.
 func Load(path string) (Node, error) {
 	n := Default()
-	meta, err := toml.DecodeFile(path, &n)
+	err := decode(path, &n)
 	if err == nil {
-		if unknown := meta.Undecoded(); len(unknown) > 0 {
-			err = fmt.Errorf("%s: no such key; docs/configuration.md lists them", unknown[0])
-		} else {
-			err = n.complete()
-		}
+		err = n.complete()
 	}
 	if err != nil {
 		return Node{}, fmt.Errorf("config %s: %w", path, err)
@@ -102,9 +98,19 @@ func Load(path string) (Node, error) {
 }
 
 // Save writes a file that only its owner can read, because it has secrets.
-func (n Node) Save(path string) error {
+func (n Node) Save(path string) error { return encode(path, n) }
+
+func decode(path string, into any) error {
+	meta, err := toml.DecodeFile(path, into)
+	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+		return fmt.Errorf("%s: no such key; docs/configuration.md lists them", unknown[0])
+	}
+	return err
+}
+
+func encode(path string, settings any) error {
 	var text bytes.Buffer
-	if err := toml.NewEncoder(&text).Encode(n); err != nil {
+	if err := toml.NewEncoder(&text).Encode(settings); err != nil {
 		return err
 	}
 	return os.WriteFile(path, text.Bytes(), 0o600)

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+func init() {
+	var o local.Options
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Run a cluster and its object store on this machine",
+		Long: `Up starts the store and every node as separate processes, and stops them on
+Ctrl-C or SIGTERM. Run again, it resumes the cluster in DIR.
+
+While the cluster is ready, DIR/cluster.json lists its processes. One that is
+killed is not restarted, so that faults can be tried by hand; its "command"
+starts it again.`,
+		Example: `  tidemark up --dir demo
+  tidemark up --dir big --nodes 5 --shards 16 --stores 4 --port 7500`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for name, value := range map[string]*int{"nodes": &o.Nodes, "shards": &o.Shards, "stores": &o.Stores, "port": &o.Port} {
+				if !cmd.Flags().Changed(name) && local.Exists(o.Dir) {
+					*value = 0 // as it was
+				} else if *value == 0 && name != "port" {
+					return fmt.Errorf("%s: use 1 or more", name)
+				}
+			}
+			return runUp(cmd.Context(), o, cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "the directory for data, configuration and logs")
+	flags.IntVar(&o.Nodes, "nodes", local.DefaultNodes, "how many nodes")
+	flags.IntVar(&o.Shards, "shards", local.DefaultShards, "how many shards")
+	flags.IntVar(&o.Stores, "stores", 1, "how many object stores")
+	flags.IntVar(&o.Port, "port", 7400, "the store's port; nodes count up from it and further stores down; 0 picks free ports")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	root.AddCommand(cmd)
+}
+
+func runUp(ctx context.Context, o local.Options, out io.Writer) error {
+	cluster, err := local.Start(ctx, o)
+	if ctx.Err() != nil && err != nil {
+		return nil // interrupted, and Start has stopped what it started
+	} else if err != nil {
+		return err
+	}
+	for _, p := range append(cluster.Nodes(), cluster.Stores()...) {
+		fmt.Fprintf(out, "%-7s %s  pid %-7d log %s\n", p.Name, p.URL, p.PID(), p.Log)
+		go func() {
+			<-p.Done()
+			if ctx.Err() == nil {
+				fmt.Fprintf(os.Stderr, "%s has ended. To start it again: %s\n", p.Name, strings.Join(p.Command, " "))
+			}
+		}()
+	}
+	fmt.Fprintf(out, "The cluster is ready. Ctrl-C stops it. In another shell:\n  export TIDEMARK_CLUSTER=%s\n", cluster.Path())
+	<-ctx.Done()
+	return cluster.Close()
+}

@@ -1,0 +1,290 @@
+// Package local runs a cluster on this machine, each node and store as a
+// process of its own. It is behind `tidemark up`, the benchmark, the fault
+// tests and the integration tests.
+//
+// A cluster's directory has, for each process, its data (node1/), its
+// configuration (node1.toml) and its log (node1.log).
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+const bucket = "tidemark"
+
+// Options describe a cluster. A number left at 0 means what the directory's
+// cluster was made with, or for a new one 3 nodes, 4 shards, 1 store and free ports.
+type Options struct {
+	// Binary is the tidemark program. It defaults to the running one.
+	Binary string
+	Dir    string
+
+	Nodes, Shards, Stores int
+	// Port is the first store's. Nodes count up from it, and other stores down.
+	Port int
+	// StoresOnly starts no nodes, for tests that need nothing but buckets.
+	StoresOnly bool
+
+	// Configure may change the configuration of Nodes()[i] before it is written.
+	Configure func(i int, c *config.Node)
+	// Front may put a proxy before a process. It is given the process's name
+	// and the address that it will bind, and returns the URL that all others
+	// are to use. A node's URL must be the same when the cluster resumes.
+	Front func(name, listen string) (url string, err error)
+}
+
+// A Cluster is a set of running processes. None of them outlives this program.
+type Cluster struct {
+	options Options
+	lock    *os.File
+
+	mu            sync.Mutex
+	plan          plan
+	ports         ports
+	nodes, stores []*Process
+	published     bool // cluster.json exists and must be kept current
+}
+
+// Start starts the cluster that the directory has, or a new one. It returns
+// once every process is ready and cluster.json is written. The context bounds
+// only that wait.
+func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
+	if o.Dir == "" {
+		return nil, errors.New("name a directory for the cluster")
+	}
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	if o.Binary == "" {
+		o.Binary, err = os.Executable()
+	} else {
+		o.Binary, err = filepath.Abs(o.Binary)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: o, ports: ports{}}
+	if c.lock, err = lockDir(o.Dir); err != nil {
+		return nil, err
+	}
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if err := c.withdraw(); err != nil { // left by a cluster that was killed
+		return err
+	}
+	if c.plan, err = makePlan(c.options, c.ports); err != nil {
+		return err
+	}
+	if err := c.prepare(); err != nil {
+		return err
+	}
+	if err := startAll(ctx, c.stores); err != nil {
+		return err
+	}
+	if err := startAll(ctx, c.nodes); err != nil {
+		return err
+	}
+	c.published = true
+	return c.publish()
+}
+
+// prepare describes every process of the plan and writes its configuration.
+func (c *Cluster) prepare() error {
+	for i, port := range c.plan.StorePorts {
+		p, err := c.describe(fmt.Sprint("store", i+1), "store", "/healthz", port)
+		if err != nil {
+			return err
+		}
+		settings := config.LocalStore{Listen: p.Listen, Dir: p.Dir, Bucket: bucket, AccessKey: c.plan.AccessKey, SecretKey: c.plan.SecretKey}
+		if err := settings.Save(p.Config); err != nil {
+			return err
+		}
+		c.stores = append(c.stores, p)
+	}
+	if c.options.StoresOnly {
+		return nil
+	}
+	for _, port := range c.plan.NodePorts {
+		if err := c.appendNode(port); err != nil {
+			return err
+		}
+	}
+	for i := range c.nodes {
+		if err := c.configureNode(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Process, err error) {
+	base := filepath.Join(c.options.Dir, name)
+	p := &Process{
+		Name: name, URL: "http://" + address(port), Listen: address(port),
+		Dir: base, Config: base + ".toml", Log: base + ".log",
+		readyPath: readyPath, started: c.publish,
+	}
+	p.Command = []string{c.options.Binary, command, "--config", p.Config}
+	if c.options.Front != nil {
+		if p.URL, err = c.options.Front(name, p.Listen); err != nil {
+			return nil, fmt.Errorf("put a proxy before %s: %w", name, err)
+		}
+	}
+	return p, nil
+}
+
+func (c *Cluster) appendNode(port int) error {
+	p, err := c.describe(fmt.Sprint("node", len(c.nodes)+1), "serve", "/readyz", port)
+	if err == nil {
+		c.nodes = append(c.nodes, p)
+	}
+	return err
+}
+
+func (c *Cluster) configureNode(i int) error {
+	p, settings := c.nodes[i], config.Default()
+	settings.URL, settings.Listen, settings.Dir = p.URL, p.Listen, p.Dir
+	settings.Shards, settings.Stores = c.plan.Shards, c.Buckets()
+	for _, founder := range c.nodes[:c.plan.Founders] {
+		settings.Founders = append(settings.Founders, founder.URL)
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(i, &settings)
+	}
+	return settings.Save(p.Config)
+}
+
+func startAll(ctx context.Context, processes []*Process) error {
+	for _, p := range processes {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	waits, ctx := errgroup.WithContext(ctx)
+	for _, p := range processes {
+		waits.Go(func() error { return p.Ready(ctx) })
+	}
+	return waits.Wait()
+}
+
+// AddNode starts a node that joins through the founders. It does not wait for
+// the node to be Ready. The node is part of the cluster when that resumes.
+func (c *Cluster) AddNode() (*Process, error) {
+	p, err := c.extend()
+	if err != nil {
+		return nil, err
+	}
+	return p, p.Start()
+}
+
+func (c *Cluster) extend() (*Process, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := len(c.nodes)
+	port, err := c.ports.take(c.plan.port(1 + i))
+	if err != nil {
+		return nil, err
+	}
+	if err := c.appendNode(port); err != nil {
+		return nil, err
+	}
+	c.plan.NodePorts = append(c.plan.NodePorts, port)
+	return c.nodes[i], errors.Join(c.plan.save(c.options.Dir), c.configureNode(i))
+}
+
+// Nodes returns the nodes, running or not, the founders first.
+func (c *Cluster) Nodes() []*Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Stores returns the stores, in the repository's order.
+func (c *Cluster) Stores() []*Process { return slices.Clone(c.stores) }
+
+// Buckets returns the way to reach each store's bucket.
+func (c *Cluster) Buckets() []config.Store {
+	buckets := make([]config.Store, len(c.stores))
+	for i, p := range c.stores {
+		buckets[i] = config.Store{URL: p.URL, Bucket: bucket, AccessKey: c.plan.AccessKey, SecretKey: c.plan.SecretKey}
+	}
+	return buckets
+}
+
+// Path returns the path of cluster.json.
+func (c *Cluster) Path() string { return filepath.Join(c.options.Dir, clusterfile.Name) }
+
+// File returns what cluster.json says.
+func (c *Cluster) File() clusterfile.File {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.file()
+}
+
+func (c *Cluster) file() clusterfile.File {
+	var nodes []clusterfile.Node
+	for _, p := range c.nodes {
+		nodes = append(nodes, clusterfile.Node{URL: p.URL, Process: p.entry()})
+	}
+	var stores []clusterfile.Store
+	for i, b := range c.Buckets() {
+		stores = append(stores, clusterfile.Store{Store: b, Process: c.stores[i].entry()})
+	}
+	return clusterfile.File{Nodes: nodes, Store: stores[0], MoreStores: stores[1:]}
+}
+
+func (c *Cluster) publish() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.published {
+		return nil
+	}
+	return c.file().Save(c.Path())
+}
+
+// withdraw removes cluster.json, so that nobody acts on old process IDs.
+func (c *Cluster) withdraw() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.published = false
+	if err := os.Remove(c.Path()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Close stops the nodes, then the stores. Their data stays. It may be called again.
+func (c *Cluster) Close() error {
+	if c.lock == nil {
+		return nil
+	}
+	err := c.withdraw()
+	for _, processes := range [][]*Process{c.Nodes(), c.stores} {
+		var stops sync.WaitGroup
+		for _, p := range processes {
+			stops.Go(p.Stop)
+		}
+		stops.Wait()
+	}
+	c.ports.release()
+	err = errors.Join(err, c.lock.Close())
+	c.lock = nil
+	return err
+}

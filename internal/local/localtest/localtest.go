@@ -1,0 +1,117 @@
+// Package localtest gives tests the tidemark binary and clusters of it.
+package localtest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// Binary returns the path of the tidemark program, built from the working
+// tree, with the race detector if the test has it. Go's test cache cannot see
+// this dependency, so run such tests with -count=1.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// build uses one path for all test packages, so that only the first links.
+var build = sync.OnceValues(func() (string, error) {
+	gomod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	root := filepath.Dir(string(bytes.TrimSpace(gomod)))
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	dir := filepath.Join(root, "bin", "test")
+	if race {
+		dir += "-race"
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "tidemark")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "./cmd/tidemark")
+	cmd.Dir = root
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build tidemark: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+// Start starts a cluster that ends with the test, filling in Binary and Dir.
+// The test fails if a process crashes or reports a data race.
+func Start(t testing.TB, o local.Options) *local.Cluster {
+	t.Helper()
+	o.Binary = Binary(t)
+	if o.Dir == "" {
+		o.Dir = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c, err := local.Start(ctx, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Close(); err != nil {
+			t.Error(err)
+		}
+		processes := append(c.Nodes(), c.Stores()...)
+		for _, p := range processes {
+			checkHealth(t, p)
+		}
+		if t.Failed() {
+			for _, p := range processes {
+				t.Logf("the end of %s's log:\n%s", p.Name, p.LogTail())
+			}
+		}
+	})
+	return c
+}
+
+// Bucket starts one store and no nodes, and returns the way to reach it.
+func Bucket(t testing.TB) config.Store {
+	t.Helper()
+	return Start(t, local.Options{StoresOnly: true}).Buckets()[0]
+}
+
+func checkHealth(t testing.TB, p *local.Process) {
+	for _, crash := range p.Crashes() {
+		t.Error(crash)
+	}
+	log, err := os.ReadFile(p.Log)
+	if err != nil {
+		t.Error(err)
+	}
+	for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+		if _, report, found := bytes.Cut(log, []byte(sign)); found {
+			t.Errorf("%s: %s%s", p.Name, sign, report[:min(len(report), 8000)])
+		}
+	}
+}

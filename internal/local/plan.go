@@ -1,0 +1,160 @@
+package local
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The shape of a new cluster, where Options do not say.
+const (
+	DefaultNodes  = 3
+	DefaultShards = 4
+)
+
+const planName = "plan.json"
+
+// A plan is what a directory remembers, so that its cluster resumes as itself.
+// It has the ports because a node's URL is its name.
+type plan struct {
+	Founders   int    `json:"founders"`
+	Shards     int    `json:"shards"`
+	Port       int    `json:"port"`
+	NodePorts  []int  `json:"node_ports"`
+	StorePorts []int  `json:"store_ports"`
+	AccessKey  string `json:"access_key"`
+	SecretKey  string `json:"secret_key"`
+}
+
+// lockDir makes the directory and keeps other clusters out of it until the
+// returned file is closed.
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%s is in use by a running cluster; stop that one or choose another directory (%w)", dir, err)
+	}
+	return f, nil
+}
+
+// makePlan reads the directory's plan or makes a new one, and reserves its ports.
+func makePlan(o Options, held ports) (plan, error) {
+	text, err := os.ReadFile(filepath.Join(o.Dir, planName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return newPlan(o, held)
+	} else if err != nil {
+		return plan{}, err
+	}
+	var p plan
+	if err := json.Unmarshal(text, &p); err != nil {
+		return plan{}, fmt.Errorf("%s: %w", filepath.Join(o.Dir, planName), err)
+	}
+	for _, s := range []struct {
+		name      string
+		want, has int
+	}{{"nodes", o.Nodes, p.Founders}, {"shards", o.Shards, p.Shards}, {"stores", o.Stores, len(p.StorePorts)}, {"port", o.Port, p.Port}} {
+		if s.want != 0 && s.want != s.has {
+			return plan{}, fmt.Errorf("the cluster in %s was made with --%s %d, not %d; leave the flag out to resume it, or choose another directory", o.Dir, s.name, s.has, s.want)
+		}
+	}
+	if err := p.reserve(held); err != nil {
+		return plan{}, fmt.Errorf("%w; the cluster in %s needs that port, so stop the process that has it", err, o.Dir)
+	}
+	return p, nil
+}
+
+func newPlan(o Options, held ports) (plan, error) {
+	p := plan{
+		Founders:  cmp.Or(o.Nodes, DefaultNodes),
+		Shards:    cmp.Or(o.Shards, DefaultShards),
+		Port:      o.Port,
+		AccessKey: rand.Text(),
+		SecretKey: rand.Text(),
+	}
+	stores := cmp.Or(o.Stores, 1)
+	switch {
+	case p.Founders < 1:
+		return plan{}, errors.New("nodes: use 1 or more")
+	case p.Shards < 1 || p.Shards > ids.MaxShards:
+		return plan{}, fmt.Errorf("shards: use 1 to %d", ids.MaxShards)
+	case stores < 1 || stores > ids.Spreads:
+		return plan{}, fmt.Errorf("stores: use 1 to %d", ids.Spreads)
+	case p.Port != 0 && (p.Port < stores || p.Port+p.Founders > 65535):
+		return plan{}, fmt.Errorf("port: use %d to %d", stores, 65535-p.Founders)
+	}
+	for i := range stores {
+		p.StorePorts = append(p.StorePorts, p.port(-i))
+	}
+	for i := range p.Founders {
+		p.NodePorts = append(p.NodePorts, p.port(1+i))
+	}
+	if err := p.reserve(held); err != nil {
+		return plan{}, fmt.Errorf("%w; stop the process that has it, or choose another --port", err)
+	}
+	return p, p.save(o.Dir)
+}
+
+// port returns the port at a distance from the first store's, or 0 for any.
+func (p plan) port(offset int) int {
+	if p.Port == 0 {
+		return 0
+	}
+	return p.Port + offset
+}
+
+// reserve takes the plan's ports, and fills in those that are 0.
+func (p plan) reserve(held ports) (err error) {
+	for _, list := range [][]int{p.StorePorts, p.NodePorts} {
+		for i := range list {
+			if list[i], err = held.take(list[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// save is durable, because the nodes cannot be started again without the plan.
+func (p plan) save(dir string) error {
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, planName)
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// Exists reports whether a directory has a cluster to resume.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, planName))
+	return err == nil
+}

@@ -1,0 +1,54 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// ports keeps a cluster's ports from other local clusters, even while the
+// process that listens on one is down, by holding the UDP port of the same number.
+type ports map[int]io.Closer
+
+func address(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// take reserves a port, or any free one if given 0.
+func (held ports) take(port int) (int, error) {
+	if port != 0 {
+		return port, held.reserve(port)
+	}
+	// The kernel's own choice would be in the range that it also uses for
+	// outgoing connections, and one of those could keep a node from restarting.
+	const low, high = 10000, 32768
+	var err error
+	for range 1000 {
+		port = low + rand.IntN(high-low)
+		if err = held.reserve(port); err == nil {
+			return port, nil
+		}
+	}
+	return 0, errors.Join(errors.New("found no free port"), err)
+}
+
+func (held ports) reserve(port int) error {
+	mark, err := net.ListenPacket("udp", address(port))
+	if err != nil {
+		return fmt.Errorf("port %d: %w", port, errors.Unwrap(err))
+	}
+	listener, err := net.Listen("tcp", address(port))
+	if err != nil {
+		mark.Close()
+		return fmt.Errorf("port %d: %w", port, errors.Unwrap(err))
+	}
+	held[port] = mark
+	return listener.Close()
+}
+
+func (held ports) release() {
+	for _, mark := range held {
+		mark.Close()
+	}
+}

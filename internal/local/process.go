@@ -1,0 +1,230 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/clusterfile"
+)
+
+// stopGrace is how long Stop waits before it kills.
+const stopGrace = 5 * time.Second
+
+// A Process is a node or a store, through all its restarts. Its methods are
+// safe for concurrent use, and those that signal do nothing while it is down.
+type Process struct {
+	Name    string // such as "node1" or "store1"
+	URL     string // where others reach it
+	Listen  string // the address it binds
+	Dir     string // its data and nothing else, so it can be wiped or swapped
+	Config  string // its configuration file, which is read at each start
+	Log     string // the output of all its runs
+	Command []string
+
+	readyPath string
+	started   func() error // tells the cluster of a new PID
+
+	mu      sync.Mutex
+	last    *run
+	crashes []error
+}
+
+// A run is one life of a process.
+type run struct {
+	*os.Process
+	done    chan struct{}
+	ordered bool // we told it to end; guarded by Process.mu
+}
+
+func (r *run) alive() bool {
+	if r == nil {
+		return false
+	}
+	select {
+	case <-r.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Start starts the process, unless it is running. It does not wait for Ready.
+func (p *Process) Start() error {
+	if err := p.spawn(); err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	return p.started()
+}
+
+func (p *Process) spawn() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last.alive() {
+		return nil
+	}
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	// In a group of its own, the child does not see Ctrl-C before we stop it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	r := &run{done: make(chan struct{})}
+	spawned := make(chan error)
+	go func() {
+		// Pdeathsig fires when the thread that forked ends, so keep the thread.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		spawned <- err
+		if err == nil {
+			_ = cmd.Wait() // ProcessState says the same
+			p.ended(r, cmd.ProcessState)
+		}
+	}()
+	if err := <-spawned; err != nil {
+		return err
+	}
+	r.Process, p.last = cmd.Process, r
+	return nil
+}
+
+func (p *Process) ended(r *run, state *os.ProcessState) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !r.ordered {
+		p.crashes = append(p.crashes, fmt.Errorf("%s ended (%v); the end of %s:\n%s", p.Name, state, p.Log, p.LogTail()))
+	}
+	close(r.done)
+}
+
+func (p *Process) current() *run {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last
+}
+
+// Running reports whether the process exists. A frozen one does.
+func (p *Process) Running() bool { return p.current().alive() }
+
+// PID returns the process ID of the latest run.
+func (p *Process) PID() int {
+	if r := p.current(); r != nil {
+		return r.Pid
+	}
+	return 0
+}
+
+// Done returns a channel that is closed once the latest run has ended.
+func (p *Process) Done() <-chan struct{} { return p.current().done }
+
+// Crashes describes each run that ended other than by Kill or Stop.
+func (p *Process) Crashes() []error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return append([]error(nil), p.crashes...)
+}
+
+// Kill ends the process as a crash would, and returns when it is gone.
+func (p *Process) Kill() { p.end(syscall.SIGKILL) }
+
+// Stop asks the process to end, kills it if it does not, and returns when it is gone.
+func (p *Process) Stop() { p.end(syscall.SIGTERM) }
+
+// Freeze suspends the process. Its sockets stay open and nothing answers.
+func (p *Process) Freeze() { p.current().signal(syscall.SIGSTOP) }
+
+// Thaw lets a frozen process go on.
+func (p *Process) Thaw() { p.current().signal(syscall.SIGCONT) }
+
+func (r *run) signal(s syscall.Signal) {
+	if r != nil {
+		_ = r.Signal(s) // fails only if the process has ended
+	}
+}
+
+func (p *Process) end(s syscall.Signal) {
+	p.mu.Lock()
+	r := p.last
+	if r == nil {
+		p.mu.Unlock()
+		return
+	}
+	r.ordered = true
+	p.mu.Unlock()
+
+	r.signal(s)
+	r.signal(syscall.SIGCONT)
+	select {
+	case <-r.done:
+	case <-time.After(stopGrace):
+		r.signal(syscall.SIGKILL)
+		<-r.done
+	}
+}
+
+// Ready waits until the process says that it serves. It asks the process
+// itself, past any proxy, and fails at once if the process ends.
+func (p *Process) Ready(ctx context.Context) error {
+	r := p.current()
+	for {
+		err := probe(ctx, "http://"+p.Listen+p.readyPath)
+		if err == nil && r.alive() {
+			return nil
+		}
+		select {
+		case <-r.done:
+			return fmt.Errorf("%s ended before it was ready; the end of %s:\n%s", p.Name, p.Log, p.LogTail())
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (%v); see %s: %w", p.Name, err, p.Log, context.Cause(ctx))
+		case <-time.After(25 * time.Millisecond):
+		}
+	}
+}
+
+var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func probe(ctx context.Context, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := prober.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(resp.Body, 200))
+		return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(why))
+	}
+	return nil
+}
+
+// LogTail returns the last few kilobytes of the log.
+func (p *Process) LogTail() string {
+	f, err := os.Open(p.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	_, _ = f.Seek(-4096, io.SeekEnd) // a shorter file is read from its start
+	tail, _ := io.ReadAll(f)
+	return string(bytes.TrimSpace(tail))
+}
+
+func (p *Process) entry() clusterfile.Process {
+	return clusterfile.Process{PID: p.PID(), Dir: p.Dir, Command: p.Command}
+}
