@@ -49,6 +49,9 @@ var codes = map[Reason]connect.Code{
 	Unavailable:      connect.CodeUnavailable,
 }
 
+// Error lets a Reason be the target of errors.Is, for the SDK's errors.
+func (r Reason) Error() string { return string(r) }
+
 // Retryable reports whether the outcome is still open, so that the call
 // should be sent again with the same token.
 func (r Reason) Retryable() bool { return r == Unavailable || r == Overloaded }

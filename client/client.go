@@ -1,0 +1,161 @@
+// Package client is Tidemark's Go SDK. The safe order of calls is the only
+// order it offers:
+//
+//	Client.Register → Host.Pin       → Hold.Read            → Hold.Release
+//	                → Host.AddLayers → Draft.Publish or Seal → Draft.Release
+//
+// It needs no store credentials. Every call is repeated under one token until
+// its answer is final or its context ends, so give contexts a deadline. A
+// refusal matches its reason, as in errors.Is(err, api.SnapshotDeleted).
+// All types are safe for concurrent use.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
+)
+
+// The errors that do not come from a node.
+var (
+	ErrReleased = errors.New("the hold was released, perhaps because its holder was fenced")
+	ErrDeleted  = errors.New("the snapshot was published, and has since been deleted")
+	ErrCorrupt  = errors.New("the bytes do not match the layer's size and SHA-256")
+	ErrMissing  = errors.New("the store has no object for a held layer; run tidemark fsck")
+	ErrClosed   = route.ErrClosed
+)
+
+// Config says how to reach a repository. Only Nodes is required.
+type Config struct {
+	// Nodes are the URLs of some of the cluster's nodes.
+	Nodes []string
+	// NodeHTTP and StoreHTTP replace the default HTTP clients.
+	NodeHTTP, StoreHTTP *http.Client
+}
+
+// A Client is a connection to one repository.
+type Client struct {
+	rpc   *route.Router
+	store *http.Client
+
+	mu      sync.Mutex
+	owed    int // requests that could leave a hold behind
+	closing bool
+	settled chan struct{} // closed once closing and nothing is owed
+}
+
+// New returns a Client. It does not wait for the cluster.
+func New(cfg Config) (*Client, error) {
+	rpc, err := route.New(cfg.Nodes, cfg.NodeHTTP)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.StoreHTTP == nil {
+		cfg.StoreHTTP = defaultStoreHTTP()
+	}
+	return &Client{rpc: rpc, store: cfg.StoreHTTP, settled: make(chan struct{})}, nil
+}
+
+// Raw returns the bare API and the admin API, with routing and retries but
+// with tokens and holds left to the caller.
+func (c *Client) Raw() *route.Router { return c.rpc }
+
+// Register returns the holder for one life of one host. The same two names
+// give the same holder.
+func (c *Client) Register(ctx context.Context, host, bootID string) (*Host, error) {
+	resp, err := c.rpc.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: bootID})
+	if err != nil {
+		return nil, err
+	}
+	return c.Host(resp.Holder), nil
+}
+
+// Host returns the Host of a holder that was registered earlier.
+func (c *Client) Host(holder string) *Host { return &Host{c: c, id: holder} }
+
+// Holders lists the lives of a host, or of all hosts if it is empty.
+func (c *Client) Holders(ctx context.Context, host string) iter.Seq2[*api.Holder, error] {
+	return pages(func(token string) ([]*api.Holder, string, error) {
+		resp, err := c.rpc.ListHolders(ctx, &api.ListHoldersRequest{Host: host, PageSize: pageSize, PageToken: token})
+		return resp.GetHolders(), resp.GetNextPageToken(), err
+	})
+}
+
+// Fence attests that the holder can no longer run its VMs. All its holds end,
+// so fencing a host that still runs can take layers from under its VMs.
+func (c *Client) Fence(ctx context.Context, holder, reason string) error {
+	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Holder: holder, Reason: reason})
+	return err
+}
+
+// Snapshot returns a snapshot and its chain, root first. It protects nothing.
+func (c *Client) Snapshot(ctx context.Context, id string) (*api.Snapshot, []*api.Layer, error) {
+	resp, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id})
+	return resp.GetSnapshot(), resp.GetChain(), err
+}
+
+// Snapshots lists a namespace. An empty name means "default".
+func (c *Client) Snapshots(ctx context.Context, namespace string) iter.Seq2[*api.Snapshot, error] {
+	return pages(func(token string) ([]*api.Snapshot, string, error) {
+		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: namespace, PageSize: pageSize, PageToken: token})
+		return resp.GetSnapshots(), resp.GetNextPageToken(), err
+	})
+}
+
+// DeleteSnapshot deletes a snapshot. Holds on its chain stay in force.
+func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
+	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id})
+	return err
+}
+
+// Close waits until abandoned requests and failed releases are settled, or ctx
+// ends. It does not release the holds that callers have: their VMs may run on.
+func (c *Client) Close(ctx context.Context) error {
+	defer c.store.CloseIdleConnections()
+	defer c.rpc.Close()
+	c.mu.Lock()
+	if !c.closing && c.owed == 0 {
+		close(c.settled)
+	}
+	c.closing = true
+	c.mu.Unlock()
+	select {
+	case <-c.settled:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owed > 0 {
+		return fmt.Errorf("%d requests are not settled, and may have left holds; list the holder's holds and release them: %w", c.owed, ctx.Err())
+	}
+	return nil
+}
+
+const pageSize = 1000
+
+// pages walks a listing. An error is the last thing that it yields.
+func pages[T any](fetch func(token string) ([]*T, string, error)) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		for token := ""; ; {
+			items, next, err := fetch(token)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if token = next; token == "" {
+				return
+			}
+		}
+	}
+}

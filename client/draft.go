@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Source is the content of a new layer. Data must not change until it is
+// uploaded; the store refuses bytes that do not match Spec.
+type Source struct {
+	Spec *api.LayerSpec
+	Data io.ReaderAt
+}
+
+// Bytes makes a Source of bytes in memory.
+func Bytes(kind string, data []byte) Source {
+	sum := sha256.Sum256(data)
+	return Source{&api.LayerSpec{Kind: kind, Size: int64(len(data)), Sha256: hex.EncodeToString(sum[:])}, bytes.NewReader(data)}
+}
+
+// Scan makes a Source of a file, which it reads once for its size and checksum.
+func Scan(kind string, data io.ReaderAt) (Source, error) {
+	sum := sha256.New()
+	size, err := io.Copy(sum, io.NewSectionReader(data, 0, 1<<62))
+	return Source{&api.LayerSpec{Kind: kind, Size: size, Sha256: hex.EncodeToString(sum.Sum(nil))}, data}, err
+}
+
+// A Draft is a stack of new layers under a hold. Releasing it before it is
+// published or pinned gives its layers to the collector.
+type Draft struct {
+	held
+	req     *api.AddLayersRequest
+	sources []Source
+
+	mu       sync.Mutex
+	uploaded []bool
+	publish  *api.PublishRequest
+}
+
+// Layers returns the new layers, in order, as they were granted. The caller
+// must not change them.
+func (d *Draft) Layers() []*api.Layer { return d.layers }
+
+// Request returns the request that was granted, with its token. The caller
+// must not change it.
+func (d *Draft) Request() *api.AddLayersRequest { return d.req }
+
+// PublishRequest is Request for the last Publish that was sent, or nil.
+func (d *Draft) PublishRequest() *api.PublishRequest {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.publish
+}
+
+const parallelUploads = 4
+
+// Upload stores the layers that are not stored yet. Seal and Publish do this
+// by themselves.
+func (d *Draft) Upload(ctx context.Context) error {
+	if d.released.Load() {
+		return ErrReleased
+	}
+	var todo []int
+	d.mu.Lock()
+	for i, done := range d.uploaded {
+		if !done {
+			todo = append(todo, i)
+		}
+	}
+	d.mu.Unlock()
+	switch len(todo) {
+	case 0:
+		return nil
+	case 1:
+		return d.upload(ctx, todo[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelUploads)
+	for _, i := range todo {
+		group.Go(func() error { return d.upload(ctx, i) })
+	}
+	return group.Wait()
+}
+
+func (d *Draft) upload(ctx context.Context, i int) error {
+	if err := d.move(ctx, i, d.sign, upload(d.sources[i])); err != nil {
+		return fmt.Errorf("uploading layer %s: %w", d.layers[i].Id, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.uploaded[i] = true
+	return nil
+}
+
+func (d *Draft) sign(ctx context.Context) (*api.Hold, []*api.Layer, error) {
+	resp, err := d.c.rpc.AddLayers(ctx, d.req)
+	return resp.GetHold(), resp.GetLayers(), err
+}
+
+// Seal uploads the layers and has them verified, so that Head can be pinned.
+func (d *Draft) Seal(ctx context.Context) error {
+	if err := d.Upload(ctx); err != nil {
+		return err
+	}
+	_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head()})
+	return err
+}
+
+// Publish uploads the layers and makes a snapshot of them. The Draft still has
+// to be released.
+//
+// If ctx ends first, the snapshot may or may not exist. Calling Publish again
+// with the same arguments repeats the token, and so never makes a second one.
+func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
+	if err := d.Upload(ctx); err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	req := d.publish
+	if req == nil || req.Namespace != namespace || !maps.Equal(req.Labels, labels) {
+		req = &api.PublishRequest{
+			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(),
+			Namespace: namespace, Labels: maps.Clone(labels),
+		}
+		d.publish = req
+	}
+	d.mu.Unlock()
+	resp, err := d.c.rpc.Publish(ctx, req)
+	if resp.GetSnapshot().GetDeleted() {
+		return nil, fmt.Errorf("%s: %w", resp.Snapshot.Id, ErrDeleted)
+	}
+	return resp.GetSnapshot(), err
+}

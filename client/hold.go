@@ -1,0 +1,113 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// held is what a Hold and a Draft share: a hold, its layers and their URLs.
+type held struct {
+	c        *Client
+	hold     *api.Hold
+	layers   []*api.Layer
+	released atomic.Bool
+
+	signing sync.Mutex
+	signed  []*api.Layer // the layers again, with their latest URLs
+}
+
+// ID returns the hold's ID.
+func (h *held) ID() string { return h.hold.Id }
+
+// Head returns the ID of the last layer, which is the one that is held.
+func (h *held) Head() string { return h.hold.Layer }
+
+// Release ends the hold. If ctx ends first, it returns an error and the Client
+// carries on in the background, so there is no need to call it again.
+func (h *held) Release(ctx context.Context) error {
+	h.released.Store(true)
+	return h.c.release(ctx, h.hold.Id)
+}
+
+// A signer repeats the request that granted a hold, to get fresh URLs.
+type signer func(context.Context) (*api.Hold, []*api.Layer, error)
+
+// transfer returns a URL for layer i other than the stale one, which may be
+// nil. One request renews the URLs of all layers.
+func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign signer) (*api.Transfer, error) {
+	h.signing.Lock()
+	signed := h.signed
+	h.signing.Unlock()
+	if h.released.Load() {
+		return nil, ErrReleased
+	}
+	if signed != nil && signed[i].Transfer != stale {
+		return signed[i].Transfer, nil
+	}
+	// No lock is held here, so that each caller is bound by its own context only.
+	hold, signed, err := sign(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case hold.GetReleased():
+		h.released.Store(true)
+		return nil, ErrReleased
+	case len(signed) != len(h.layers):
+		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(signed))
+	}
+	h.signing.Lock()
+	h.signed = signed
+	h.signing.Unlock()
+	return signed[i].Transfer, nil
+}
+
+// A Hold keeps every byte of a chain in the store until it is released.
+type Hold struct {
+	held
+	req *api.PinRequest
+}
+
+// Chain returns the layers, root first. The caller must not change them.
+func (h *Hold) Chain() []*api.Layer { return h.layers }
+
+// Request returns the request that was granted, with its token. The caller
+// must not change it.
+func (h *Hold) Request() *api.PinRequest { return h.req }
+
+// Read returns the verified bytes of Chain()[i].
+func (h *Hold) Read(ctx context.Context, i int) ([]byte, error) {
+	var buf bytes.Buffer
+	if err := h.Copy(ctx, &buf, i); err != nil {
+		return nil, err
+	}
+	return buf.Bytes(), nil
+}
+
+// Copy streams Chain()[i] to w, and resumes where a connection broke. The
+// checksum covers the whole layer, so what w got is verified only if Copy
+// returns nil.
+func (h *Hold) Copy(ctx context.Context, w io.Writer, i int) error {
+	if i < 0 || i >= len(h.layers) {
+		return fmt.Errorf("the chain has %d layers, and none with index %d", len(h.layers), i)
+	}
+	d := newDownload(h.layers[i].Spec, w)
+	if err := h.move(ctx, i, h.sign, d); err != nil {
+		return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+	}
+	return nil
+}
+
+func (h *Hold) sign(ctx context.Context) (*api.Hold, []*api.Layer, error) {
+	req := proto.CloneOf(h.req)
+	req.Presign = true
+	resp, err := h.c.rpc.Pin(ctx, req)
+	return resp.GetHold(), resp.GetChain(), err
+}

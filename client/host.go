@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Host is one life of one machine that runs VMs. It owns holds.
+type Host struct {
+	c  *Client
+	id string
+}
+
+// ID returns the holder's ID.
+func (h *Host) ID() string { return h.id }
+
+// Pin protects a snapshot's chain until the Hold is released, even if the
+// snapshot is deleted. After an error there is nothing to release.
+func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
+	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
+}
+
+// PinLayer is Pin for a sealed layer and its ancestors.
+func (h *Host) PinLayer(ctx context.Context, layer string) (*Hold, error) {
+	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Layer{Layer: layer}})
+}
+
+func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
+	req.Token, req.Holder = ids.NewToken().String(), h.id
+	resp, err := grant(ctx, h.c, h.c.rpc.Pin, req)
+	if err != nil {
+		return nil, err
+	}
+	return &Hold{held: held{c: h.c, hold: resp.Hold, layers: resp.Chain}, req: req}, nil
+}
+
+// AddLayers stacks new layers on a parent layer, or starts a chain if parent
+// is empty. It moves no bytes; the Draft does, and must be released. After an
+// error there is nothing to release.
+func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) (*Draft, error) {
+	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true}
+	for _, s := range sources {
+		req.Layers = append(req.Layers, s.Spec)
+	}
+	resp, err := grant(ctx, h.c, h.c.rpc.AddLayers, req)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{
+		held: held{c: h.c, hold: resp.Hold, layers: resp.Layers, signed: resp.Layers},
+		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
+	}, nil
+}
+
+// Holds lists the holder's active holds, on all shards.
+func (h *Host) Holds(ctx context.Context) iter.Seq2[*api.Hold, error] {
+	return pages(func(token string) ([]*api.Hold, string, error) {
+		resp, err := h.c.rpc.ListHolds(ctx, &api.ListHoldsRequest{Holder: h.id, PageSize: pageSize, PageToken: token})
+		return resp.GetHolds(), resp.GetNextPageToken(), err
+	})
+}

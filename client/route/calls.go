@@ -1,0 +1,113 @@
+package route
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+var (
+	_ api.RepositoryServiceClient = (*Router)(nil)
+	_ api.AdminServiceClient      = (*Router)(nil)
+)
+
+// A target says where a call belongs.
+type target struct {
+	shard int  // negative if any node is as good as another
+	long  bool // it may run for minutes, so the watch leaves it alone
+}
+
+var (
+	anyShard    = target{shard: -1}
+	holderShard = target{shard: 0}
+)
+
+// shardOf leaves it to a node to say what is wrong with a malformed ID.
+func shardOf(id string) target {
+	if shard, ok := ids.ShardOf(id); ok {
+		return target{shard: int(shard)}
+	}
+	return anyShard
+}
+
+func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	return call(ctx, r, holderShard, (*node).RegisterHost, req)
+}
+
+func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+	return call(ctx, r, holderShard, (*node).ListHolders, req)
+}
+
+func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+	return call(ctx, r, holderShard, (*node).FenceHost, req)
+}
+
+func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*node).Pin, req)
+}
+
+func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return call(ctx, r, shardOf(req.GetHold()), (*node).Release, req)
+}
+
+func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
+	return call(ctx, r, anyShard, (*node).ListHolds, req)
+}
+
+func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	return call(ctx, r, shardOf(cmp.Or(req.GetParent(), req.GetHolder())), (*node).AddLayers, req)
+}
+
+func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
+	return call(ctx, r, shardOf(req.GetLayer()), (*node).Seal, req)
+}
+
+func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	return call(ctx, r, shardOf(req.GetLayer()), (*node).GetLayer, req)
+}
+
+func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
+	return call(ctx, r, shardOf(req.GetHead()), (*node).Publish, req)
+}
+
+func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*node).DeleteSnapshot, req)
+}
+
+func (r *Router) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*node).GetSnapshot, req)
+}
+
+func (r *Router) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	return call(ctx, r, anyShard, (*node).ListSnapshots, req)
+}
+
+func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
+	return call(ctx, r, anyShard, (*node).GetTopology, req)
+}
+
+func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).PauseCollector, req)
+}
+
+func (r *Router) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).ResumeCollector, req)
+}
+
+func (r *Router) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).GetCollector, req)
+}
+
+func (r *Router) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).DryRunMark, req)
+}
+
+func (r *Router) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).Check, req)
+}
+
+func (r *Router) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).LoadFiller, req)
+}

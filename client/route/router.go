@@ -1,0 +1,252 @@
+// Package route delivers calls to a Tidemark cluster. It sends each to the
+// leader of its shard, and repeats it unchanged until the answer is final or
+// the context ends. It knows nothing of holds; package client builds on it.
+package route
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+// ErrClosed is the cause of a call that came after Close or was cut short by it.
+var ErrClosed = errors.New("the client is closed")
+
+// A Router is a client of both services. It is safe for concurrent use.
+type Router struct {
+	http  *http.Client
+	seeds []string
+	life  context.Context
+	stop  context.CancelFunc
+
+	mu      sync.Mutex
+	known   map[string]*node // by URL
+	nodes   []*node          // the seeds, and the nodes of the latest topology
+	leaders map[int]*node
+	waiting list.List // of *attempt, oldest first
+}
+
+// A node is the way to one node. Router.mu guards all but its clients and URL.
+type node struct {
+	api.RepositoryServiceClient
+	api.AdminServiceClient
+	url string
+
+	down    bool      // it gets no calls until it answers a probe
+	heard   time.Time // its last reply of any kind
+	probed  time.Time // when the last probe was sent
+	probing bool
+}
+
+// An attempt is one try of a call. It is also that try's context, which is how
+// the HTTP client reports what it saw.
+type attempt struct {
+	context.Context
+	cancel context.CancelCauseFunc
+	entry  *list.Element
+
+	target
+	node     *node
+	leader   *node // of the shard, as believed at the start
+	started  time.Time
+	patience time.Duration
+
+	sent      bool
+	relayedTo string
+}
+
+type attemptKey struct{}
+
+func (a *attempt) Value(key any) any {
+	if key == (attemptKey{}) {
+		return a
+	}
+	return a.Context.Value(key)
+}
+
+// observer is the HTTP client of the generated code.
+type observer struct{ http *http.Client }
+
+func (o observer) Do(req *http.Request) (*http.Response, error) {
+	resp, err := o.http.Do(req)
+	if a, ok := req.Context().Value(attemptKey{}).(*attempt); ok {
+		a.sent = true
+		if err == nil {
+			a.relayedTo = resp.Header.Get(api.LeaderHeader)
+		}
+	}
+	return resp, err
+}
+
+// New returns a Router that learns the cluster from any of the given node
+// URLs. It does not wait for them. A nil httpClient picks a tuned default.
+func New(nodes []string, httpClient *http.Client) (*Router, error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("give the URL of at least one node")
+	}
+	if httpClient == nil {
+		httpClient = defaultHTTP()
+	}
+	r := &Router{http: httpClient, known: map[string]*node{}, leaders: map[int]*node{}}
+	for _, text := range nodes {
+		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf(`%q is not a node's URL; give one like "http://host:7401"`, text)
+		}
+		r.seeds = append(r.seeds, strings.TrimRight(text, "/"))
+	}
+	r.setNodes(nil)
+	r.life, r.stop = context.WithCancel(context.Background())
+	go r.watch()
+	return r, nil
+}
+
+// defaultHTTP speaks HTTP/2, so that calls which pile up behind one stalled
+// shard cost streams and not connections.
+func defaultHTTP() *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{
+		Protocols:          &protocols,
+		DialContext:        (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DisableCompression: true,
+		IdleConnTimeout:    90 * time.Second,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 20 * time.Second},
+	}}
+}
+
+// Close ends the calls under way and frees the Router.
+func (r *Router) Close() {
+	r.mu.Lock()
+	r.stop()
+	for e := r.waiting.Front(); e != nil; e = e.Next() {
+		e.Value.(*attempt).cancel(ErrClosed)
+	}
+	r.mu.Unlock()
+	r.http.CloseIdleConnections()
+}
+
+// call is the one retry loop. Every call of the API is safe to repeat.
+func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(*node, context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
+	var pause backoff.Backoff
+	var failed *node
+	var last error
+	patience := firstPatience
+	for ctx.Err() == nil {
+		a := r.begin(ctx, to, failed, patience)
+		if a == nil {
+			return nil, unanswered(ErrClosed, last)
+		}
+		resp, err := method(a.node, a, req)
+		cut := context.Cause(a)
+		refused := refusal(err, a.sent)
+		r.end(a, err == nil, refused != nil, cut != nil)
+		switch {
+		case err == nil:
+			return resp, nil
+		case refused != nil && !refused.Reason.Retryable():
+			return nil, refused
+		case refused != nil:
+			last = refused
+		case cut == nil:
+			last = err
+		case ctx.Err() == nil:
+			last = fmt.Errorf("%s: %w", a.node.url, cut)
+		}
+		if cut == errOverdue {
+			patience *= 2
+		}
+		// An overloaded leader is still the leader; a detour only adds work.
+		if failed = a.node; refused != nil && refused.Reason == api.Overloaded {
+			failed = nil
+		}
+		_ = pause.Wait(ctx) // the loop's condition sees the error
+	}
+	return nil, unanswered(ctx.Err(), last)
+}
+
+// begin picks a node for an attempt and shows the attempt to the watch. It
+// returns nil after Close.
+func (r *Router) begin(ctx context.Context, to target, failed *node, patience time.Duration) *attempt {
+	a := &attempt{target: to, started: time.Now(), patience: patience}
+	a.Context, a.cancel = context.WithCancelCause(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.life.Err() != nil {
+		a.cancel(ErrClosed)
+		return nil
+	}
+	a.leader = r.leaders[to.shard]
+	if a.node = a.leader; a.node == nil || a.node.down || a.node == failed {
+		a.node = r.other(failed)
+	}
+	a.entry = r.waiting.PushBack(a)
+	return a
+}
+
+// end learns what it can from an attempt.
+func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
+	a.cancel(nil)
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting.Remove(a.entry)
+	switch {
+	case !a.sent:
+	case succeeded || refused:
+		a.node.heard, a.node.down = now, false
+	case !cut:
+		a.node.down = true
+	}
+	switch {
+	case a.shard < 0:
+	case a.relayedTo != "":
+		r.leaders[a.shard] = r.node(a.relayedTo)
+	case succeeded:
+		r.leaders[a.shard] = a.node
+	}
+}
+
+// other picks a node at random. It prefers one that is up, and then one that
+// is not the given one.
+func (r *Router) other(avoid *node) *node {
+	var best *node
+	start := rand.N(len(r.nodes))
+	for i := range r.nodes {
+		n := r.nodes[(start+i)%len(r.nodes)]
+		if !n.down && n != avoid {
+			return n
+		}
+		if best == nil || best.down && (!n.down || best == avoid) {
+			best = n
+		}
+	}
+	return best
+}
+
+func (r *Router) node(url string) *node {
+	n := r.known[url]
+	if n == nil {
+		noGzip := connect.WithAcceptCompression("gzip", nil, nil)
+		n = &node{
+			RepositoryServiceClient: api.NewRepositoryServiceClient(observer{r.http}, url, noGzip),
+			AdminServiceClient:      api.NewAdminServiceClient(observer{r.http}, url, noGzip),
+			url:                     url,
+		}
+		r.known[url] = n
+	}
+	return n
+}

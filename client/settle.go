@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// Holds never expire, so one that nobody knows of keeps its chain until the
+// host is fenced. This file sees every grant and release through to the end,
+// whether or not the caller still waits.
+
+// A granted is the reply to a call that grants a hold.
+type granted interface{ GetHold() *api.Hold }
+
+// grant sends a request for a hold. If the caller gives up first, the request
+// may have been granted, or may still be on its way. So it is repeated until
+// its answer is final, and the hold is released.
+func grant[Req any, Resp granted](ctx context.Context, c *Client, send func(context.Context, *Req) (Resp, error), req *Req) (Resp, error) {
+	var none Resp
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	if !c.owe() {
+		return none, ErrClosed
+	}
+	resp, err := send(ctx, req)
+	if api.ReasonOf(err).Retryable() {
+		go func() {
+			defer c.paid()
+			ctx := context.WithoutCancel(ctx) // Close ends it
+			if resp, err := send(ctx, req); err == nil && !resp.GetHold().GetReleased() {
+				_, _ = c.rpc.Release(ctx, &api.ReleaseRequest{Hold: resp.GetHold().GetId()})
+			}
+		}()
+		return none, err
+	}
+	c.paid()
+	if resp.GetHold().GetReleased() {
+		return none, ErrReleased
+	}
+	return resp, err
+}
+
+// release ends a hold, in the background if the caller gives up first.
+func (c *Client) release(ctx context.Context, hold string) error {
+	if !c.owe() {
+		return ErrClosed
+	}
+	req := &api.ReleaseRequest{Hold: hold}
+	_, err := c.rpc.Release(ctx, req)
+	if api.ReasonOf(err).Retryable() {
+		go func() {
+			defer c.paid()
+			_, _ = c.rpc.Release(context.WithoutCancel(ctx), req)
+		}()
+		return err
+	}
+	c.paid()
+	return err
+}
+
+// owe makes Close wait for a request. It returns false once Close was called.
+func (c *Client) owe() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closing {
+		c.owed++
+	}
+	return !c.closing
+}
+
+func (c *Client) paid() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.owed--; c.owed == 0 && c.closing {
+		close(c.settled)
+	}
+}

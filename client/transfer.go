@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+func defaultStoreHTTP() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DisableCompression:    true,
+		MaxIdleConnsPerHost:   512,
+		IdleConnTimeout:       30 * time.Second,
+		ResponseHeaderTimeout: time.Minute,
+	}}
+}
+
+// A mover makes one try at moving a layer's bytes. It wraps an error in again
+// if another try could succeed, or in resign if one with a fresh URL could.
+type mover interface {
+	try(context.Context, *http.Client, *api.Transfer) error
+}
+
+type (
+	again  struct{ error }
+	resign struct{ error }
+)
+
+// move repeats a transfer until it succeeds, fails for good, or ctx ends.
+func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
+	var pause backoff.Backoff
+	var stale *api.Transfer
+	for {
+		t, err := h.transfer(ctx, i, stale, sign)
+		if err != nil {
+			return err
+		}
+		switch err := m.try(ctx, h.c.store, t).(type) {
+		case resign:
+			if stale != nil {
+				return err.error
+			}
+			stale = t
+		case again:
+			stale = nil
+			if ended := pause.Wait(ctx); ended != nil {
+				return fmt.Errorf("%w: gave up on the store (%w); the last try said: %v", api.Unavailable, ended, err.error)
+			}
+		default:
+			return err
+		}
+	}
+}
+
+func storeRequest(ctx context.Context, method string, t *api.Transfer) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, method, t.Url, nil)
+	if err != nil {
+		return nil, withoutURL(err)
+	}
+	for name, value := range t.Headers {
+		req.Header.Set(name, value)
+	}
+	return req, nil
+}
+
+// withoutURL keeps a presigned URL, which is a credential, out of logs.
+func withoutURL(err error) error {
+	if u, ok := errors.AsType[*url.Error](err); ok {
+		return u.Err
+	}
+	return err
+}
+
+// storeError sorts a reply that is not a success.
+func storeError(resp *http.Response) error {
+	var body struct{ Code, Message string }
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 16<<10))
+	_ = xml.Unmarshal(text, &body) // the status is enough
+	err := fmt.Errorf("the store said %s", strings.TrimSpace(resp.Status+" "+body.Code+" "+body.Message))
+	switch status := resp.StatusCode; {
+	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
+		status == http.StatusConflict, body.Code == "RequestTimeout", body.Code == "IncompleteBody":
+		return again{err}
+	case status == http.StatusForbidden, body.Code == "ExpiredToken":
+		return resign{err}
+	case status == http.StatusNotFound && resp.Request.Method == http.MethodGet:
+		// Signing again tells a hold that a fence ended from a real loss.
+		return resign{ErrMissing}
+	case status == http.StatusRequestedRangeNotSatisfiable, body.Code == "BadDigest", body.Code == "XAmzContentSHA256Mismatch":
+		return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	return err
+}
+
+// An upload is a create-only PUT.
+type upload Source
+
+func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
+	if t == nil {
+		return nil // only open layers get a URL, so this one is sealed already
+	}
+	req, err := storeRequest(ctx, http.MethodPut, t)
+	if err != nil {
+		return err
+	}
+	source := &watchedSource{data: u.Data}
+	if req.ContentLength = u.Spec.Size; u.Spec.Size > 0 {
+		req.Body = io.NopCloser(io.NewSectionReader(source, 0, u.Spec.Size))
+	}
+	resp, err := store.Do(req)
+	if err != nil {
+		if failure := source.failure.Load(); failure != nil {
+			return *failure
+		}
+		return again{withoutURL(err)}
+	}
+	defer resp.Body.Close()
+	// 412 means that an earlier try landed and its reply was lost. Sealing
+	// verifies what is there.
+	if resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusPreconditionFailed {
+		_, _ = io.Copy(io.Discard, resp.Body) // so that the connection is reused
+		return nil
+	}
+	return storeError(resp)
+}
+
+// A watchedSource tells a failing file, which no retry mends, from a failing network.
+type watchedSource struct {
+	data    io.ReaderAt
+	failure atomic.Pointer[error]
+}
+
+func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := s.data.ReadAt(p, offset)
+	if n < len(p) {
+		failure := err
+		if err == io.EOF {
+			failure = fmt.Errorf("%w: the source ends after %d bytes", ErrCorrupt, offset+int64(n))
+		}
+		s.failure.Store(&failure)
+	}
+	return n, err
+}
+
+// A download is a GET that resumes, and checks what it passes on.
+type download struct {
+	spec    *api.LayerSpec
+	to      io.Writer
+	sum     hash.Hash
+	done    int64
+	failure error // of Write, which no retry mends
+}
+
+func newDownload(spec *api.LayerSpec, to io.Writer) *download {
+	return &download{spec: spec, to: to, sum: sha256.New()}
+}
+
+func (d *download) Write(p []byte) (n int, err error) {
+	if d.done+int64(len(p)) > d.spec.Size {
+		d.failure = fmt.Errorf("%w: the object has more than %d bytes", ErrCorrupt, d.spec.Size)
+		return 0, d.failure
+	}
+	d.sum.Write(p)
+	d.done += int64(len(p))
+	n, d.failure = d.to.Write(p)
+	return n, d.failure
+}
+
+func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
+	if t == nil {
+		return errors.New("the node gave no URL for it")
+	}
+	req, err := storeRequest(ctx, http.MethodGet, t)
+	if err != nil {
+		return err
+	}
+	if d.done > 0 {
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.done))
+	}
+	resp, err := store.Do(req)
+	if err != nil {
+		return again{withoutURL(err)}
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusOK: // from the start, even if a range was asked for
+		_, err = io.CopyN(io.Discard, resp.Body, d.done)
+	case http.StatusPartialContent:
+	default:
+		return storeError(resp)
+	}
+	if err == nil {
+		// The limit lets one byte too many through, and keeps the buffer small.
+		_, err = io.Copy(d, io.LimitReader(resp.Body, d.spec.Size-d.done+1))
+	}
+	switch sum := hex.EncodeToString(d.sum.Sum(nil)); {
+	case d.failure != nil:
+		return d.failure
+	case err != nil && d.done < d.spec.Size:
+		return again{err}
+	case d.done != d.spec.Size || !strings.EqualFold(sum, d.spec.Sha256):
+		return fmt.Errorf("%w: got %d bytes with %s, want %d with %s", ErrCorrupt, d.done, sum, d.spec.Size, d.spec.Sha256)
+	}
+	return nil
+}
