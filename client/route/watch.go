@@ -108,9 +108,11 @@ func (r *Router) probe(n *node, now time.Time) {
 		_, stated := api.StatedReason(err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if n.probing, n.down = false, err != nil && !stated; !n.down {
+		n.probing = false
+		if err == nil || stated {
 			n.heard = time.Now()
 		}
+		n.down = n.heard.Before(now)
 		if err != nil {
 			return
 		}

@@ -1,0 +1,248 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+func wantError(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got error %v, want %v", err, want)
+	}
+}
+
+func wantHolds(t *testing.T, f *fake, granted, active int) {
+	t.Helper()
+	if g, a := f.countHolds(); g != granted || a != active {
+		t.Fatalf("%d holds were granted and %d are active, want %d and %d", g, a, granted, active)
+	}
+}
+
+func TestRelayedReplyTeachesTheLeader(t *testing.T) {
+	f, _, host := start(t)
+	f.inject(func(r request) bool { return r.name == "GetTopology" && r.refuse(api.Unavailable) })
+	time.Sleep(100 * time.Millisecond) // for the reply to the first probe
+	f.with(func() { f.leader = 2 })
+	for range 3 {
+		_, err := host.Pin(patient(t), snapshot)
+		check(t, err)
+	}
+	if got := f.where("Pin"); !slices.Equal(got, []int{0, 2, 2}) {
+		t.Fatalf("pins went to nodes %v", got)
+	}
+}
+
+func TestOpenOutcomesAreRetriedUnderOneToken(t *testing.T) {
+	for name, fault := range map[string]fault{
+		"lost reply":  request.loseReply,
+		"unavailable": func(r request) bool { return r.refuse(api.Unavailable) },
+		"overloaded":  func(r request) bool { return r.refuse(api.Overloaded) },
+		"bad gateway": func(r request) bool { r.w.WriteHeader(502); return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _, host := start(t)
+			f.injectFirst(3, "Pin", fault)
+			_, err := host.Pin(patient(t), snapshot)
+			check(t, err)
+			wantHolds(t, f, 1, 1)
+		})
+	}
+}
+
+func TestFinalErrorsAreNotRetried(t *testing.T) {
+	f, c, host := start(t)
+	f.injectFirst(1, "Pin", func(r request) bool { return r.refuse(api.LayerCondemned) })
+	_, err := host.Pin(patient(t), snapshot)
+	wantError(t, err, api.LayerCondemned)
+	if errors.Is(err, api.Unavailable) || api.ReasonOf(err) != api.LayerCondemned || err.Error() != "layer_condemned: injected" {
+		t.Fatalf("got %v", err)
+	}
+	for _, unfit := range []string{strings.Repeat("x", 2<<20), "\xff"} {
+		_, err = host.Pin(patient(t), unfit)
+		wantError(t, err, api.InvalidArgument)
+	}
+	check(t, c.Close(patient(t)))
+	wantHolds(t, f, 0, 0)
+}
+
+// The frozen node is still named as the leader, so only its silence can move the call.
+func TestFrozenNodeIsLeft(t *testing.T) {
+	t.Parallel()
+	f, _, host := start(t)
+	f.inject(func(r request) bool { return r.node == 0 && r.hang() })
+	began := time.Now()
+	for range 3 {
+		_, err := host.Pin(patient(t), snapshot)
+		check(t, err)
+	}
+	t.Logf("failed over in %v", time.Since(began))
+	if got := f.where("Pin"); got[0] != 0 || slices.Contains(got[1:], 0) {
+		t.Fatalf("pins went to nodes %v", got)
+	}
+	f.inject(nil)
+	eventually(t, "the thawed leader is used again", func() bool {
+		_, err := host.Pin(patient(t), snapshot)
+		return err == nil && slices.Contains(f.where("Pin")[1:], 0)
+	})
+}
+
+func TestCallStuckAtDeposedLeaderMovesOn(t *testing.T) {
+	t.Parallel()
+	f, _, host := start(t)
+	f.injectFirst(1, "Pin", func(r request) bool {
+		f.with(func() { f.leader = 2 })
+		return r.hang()
+	})
+	began := time.Now()
+	_, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	t.Logf("moved on in %v", time.Since(began))
+	if got := f.where("Pin"); !slices.Equal(got, []int{0, 2}) {
+		t.Fatalf("pins went to nodes %v", got)
+	}
+}
+
+func TestSwallowedRequestIsSentAgain(t *testing.T) {
+	t.Parallel()
+	f, _, host := start(t)
+	f.injectFirst(1, "Pin", request.hang)
+	_, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+}
+
+func TestSlowClusterGetsNoRepeats(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(request) bool{
+		"slow commits": func(r request) bool { return r.name == "Pin" },
+		"all slow":     func(request) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, _, host := start(t)
+			thaw := time.Now().Add(2 * time.Second)
+			f.inject(func(r request) bool {
+				if slow(r) {
+					time.Sleep(time.Until(thaw))
+				}
+				return false
+			})
+			_, err := host.Pin(patient(t), snapshot)
+			check(t, err)
+			if n := f.count("Pin"); n != 1 {
+				t.Fatalf("the pin was sent %d times", n)
+			}
+		})
+	}
+}
+
+func TestCheckIsNeverCutShort(t *testing.T) {
+	t.Parallel()
+	f, c, _ := start(t)
+	f.inject(func(r request) bool { return r.node == 0 && r.hang() })
+	_, err := c.Raw().Check(within(t, 5*time.Second), &api.CheckRequest{})
+	wantError(t, err, context.DeadlineExceeded)
+	if n := f.count("Check"); n != 1 {
+		t.Fatalf("the check was sent %d times", n)
+	}
+}
+
+func TestAbandonedGrantLeavesNoHold(t *testing.T) {
+	for name, call := range map[string]func(context.Context, *client.Host) error{
+		"Pin": func(ctx context.Context, h *client.Host) error { _, err := h.Pin(ctx, snapshot); return err },
+		"AddLayers": func(ctx context.Context, h *client.Host) error {
+			_, err := h.AddLayers(ctx, "", client.Bytes("disk", content))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, c, host := start(t)
+			ctx, abandon := context.WithCancel(t.Context())
+			f.injectFirst(3, name, func(r request) bool {
+				r.serve.ServeHTTP(httptest.NewRecorder(), r.r)
+				abandon()
+				return r.refuse(api.Unavailable)
+			})
+			err := call(ctx, host)
+			wantError(t, err, context.Canceled)
+			wantError(t, err, api.Unavailable)
+			check(t, c.Close(patient(t)))
+			wantHolds(t, f, 1, 0)
+		})
+	}
+}
+
+func TestFailedReleaseIsSettled(t *testing.T) {
+	f, c, host := start(t)
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	f.inject(func(r request) bool { return r.refuse(api.Unavailable) })
+	wantError(t, hold.Release(within(t, 50*time.Millisecond)), api.Unavailable)
+	_, err = hold.Read(patient(t), 0)
+	wantError(t, err, client.ErrReleased)
+	time.AfterFunc(100*time.Millisecond, func() { f.inject(nil) })
+	check(t, c.Close(patient(t)))
+	wantHolds(t, f, 1, 0)
+}
+
+func TestCloseIsBoundedAndKeepsCallersHolds(t *testing.T) {
+	f, c, host := start(t)
+	_, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	f.inject(func(r request) bool { return r.name == "Pin" && r.hang() })
+	_, err = host.Pin(within(t, 50*time.Millisecond), snapshot)
+	wantError(t, err, api.Unavailable)
+	wantError(t, c.Close(within(t, 50*time.Millisecond)), context.DeadlineExceeded)
+	_, err = host.Pin(patient(t), snapshot)
+	wantError(t, err, client.ErrClosed)
+	wantHolds(t, f, 1, 1)
+}
+
+func TestRetryThatComesBackReleased(t *testing.T) {
+	f, _, host := start(t)
+	f.injectFirst(1, "Pin", func(r request) bool {
+		r.serve.ServeHTTP(httptest.NewRecorder(), r.r)
+		f.releaseAll()
+		return r.refuse(api.Unavailable)
+	})
+	_, err := host.Pin(patient(t), snapshot)
+	wantError(t, err, client.ErrReleased)
+}
+
+func TestPublishAgainRepeatsItsToken(t *testing.T) {
+	f, _, host := start(t)
+	draft, err := host.AddLayers(patient(t), "", client.Bytes("disk", content))
+	check(t, err)
+	first, err := draft.Publish(patient(t), "", map[string]string{"a": "b"})
+	check(t, err)
+	second, err := draft.Publish(patient(t), "", map[string]string{"a": "b"})
+	check(t, err)
+	if first.Id != second.Id {
+		t.Fatalf("published %s and then %s", first.Id, second.Id)
+	}
+	f.with(func() { f.snapshots[draft.PublishRequest().Token].Deleted = true })
+	_, err = draft.Publish(patient(t), "", map[string]string{"a": "b"})
+	wantError(t, err, client.ErrDeleted)
+	_, err = draft.Publish(patient(t), "other", nil)
+	check(t, err)
+}
+
+func TestListingGoesPastEmptyPages(t *testing.T) {
+	_, c, _ := start(t)
+	var got []string
+	for s, err := range c.Snapshots(patient(t), "") {
+		check(t, err)
+		got = append(got, s.Id)
+	}
+	if !slices.Equal(got, []string{"1", "3"}) {
+		t.Fatalf("listed %v", got)
+	}
+}

@@ -1,0 +1,135 @@
+package client_test
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+func pinned(t *testing.T) (*fake, *client.Hold) {
+	f, _, host := start(t)
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	return f, hold
+}
+
+func wantContent(t *testing.T, hold *client.Hold) {
+	t.Helper()
+	got, err := hold.Read(patient(t), 0)
+	check(t, err)
+	if !bytes.Equal(got, content) {
+		t.Fatal("read other bytes than were stored")
+	}
+}
+
+func TestReadSignsLazilyAndAgainAfterExpiry(t *testing.T) {
+	f, hold := pinned(t)
+	pins := []int{f.count("Pin")}
+	for i := range 3 {
+		if i == 2 {
+			f.with(func() { f.signature++ })
+		}
+		wantContent(t, hold)
+		pins = append(pins, f.count("Pin"))
+	}
+	if hold.Request().Presign || !slices.Equal(pins, []int{1, 2, 2, 3}) {
+		t.Fatalf("the count of pins went %v", pins)
+	}
+	wantHolds(t, f, 1, 1)
+}
+
+func TestReadRefusesWrongBytes(t *testing.T) {
+	flipped := bytes.Clone(content)
+	flipped[len(flipped)/2] ^= 1
+	for name, object := range map[string][]byte{
+		"flipped": flipped, "short": content[1:], "long": append(bytes.Clone(content), 0), "empty": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, hold := pinned(t)
+			f.with(func() { f.objects["/stored"] = object })
+			got, err := hold.Read(patient(t), 0)
+			wantError(t, err, client.ErrCorrupt)
+			if got != nil {
+				t.Fatal("unverified bytes were returned")
+			}
+		})
+	}
+}
+
+// The second and third replies also ignore the range that was asked for.
+func TestReadResumes(t *testing.T) {
+	f, hold := pinned(t)
+	f.injectFirst(3, "GET", func(r request) bool {
+		r.w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = r.w.Write(content[:10_001*f.count("GET")])
+		r.w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	})
+	wantContent(t, hold)
+}
+
+func TestReadTellsALossFromAFence(t *testing.T) {
+	f, hold := pinned(t)
+	wantContent(t, hold)
+	f.with(func() { delete(f.objects, "/stored") })
+	_, err := hold.Read(patient(t), 0)
+	wantError(t, err, client.ErrMissing)
+	f.releaseAll()
+	_, err = hold.Read(patient(t), 0)
+	wantError(t, err, client.ErrReleased)
+}
+
+func TestStoreOutageIsRetryableAndShowsNoURL(t *testing.T) {
+	f, hold := pinned(t)
+	wantContent(t, hold)
+	f.inject(func(r request) bool { return r.node < 0 && r.loseReply() })
+	_, err := hold.Read(within(t, 100*time.Millisecond), 0)
+	wantError(t, err, api.Unavailable)
+	if strings.Contains(err.Error(), "signature") {
+		t.Fatalf("the error shows a signed URL: %v", err)
+	}
+}
+
+func TestPublishUploadsFirst(t *testing.T) {
+	for name, fault := range map[string]func(*fake, request) bool{
+		"lost reply, then 412": func(_ *fake, r request) bool { return r.loseReply() },
+		"slow down":            func(_ *fake, r request) bool { r.w.WriteHeader(503); return true },
+		"expired":              func(f *fake, _ request) bool { f.with(func() { f.signature = 1 }); return false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _, host := start(t)
+			f.injectFirst(2, "PUT", func(r request) bool { return fault(f, r) })
+			disk, err := client.Scan("disk", bytes.NewReader(content))
+			check(t, err)
+			draft, err := host.AddLayers(patient(t), "", client.Bytes("memory", nil), disk)
+			check(t, err)
+			_, err = draft.Publish(patient(t), "", nil)
+			check(t, err)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if _, empty := f.objects["/memory"]; !empty || !bytes.Equal(f.objects["/disk"], content) {
+				t.Fatal("published before both layers were stored")
+			}
+		})
+	}
+}
+
+func TestSourceThatShrankIsNotPublished(t *testing.T) {
+	f, _, host := start(t)
+	source := client.Bytes("disk", content)
+	source.Data = bytes.NewReader(content[:100])
+	draft, err := host.AddLayers(patient(t), "", source)
+	check(t, err)
+	_, err = draft.Publish(patient(t), "", nil)
+	wantError(t, err, client.ErrCorrupt)
+	if f.count("Publish") > 0 {
+		t.Fatal("Publish was sent")
+	}
+}
