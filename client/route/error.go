@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -22,8 +23,8 @@ func (e *Error) Error() string        { return e.text }
 func (e *Error) Is(target error) bool { return target == error(e.Reason) }
 func (e *Error) Unwrap() []error      { return e.causes }
 
-// refusal returns the error that a node stated, or nil if no node answered.
-func refusal(err error, sent bool) *Error {
+// refusal returns the reason why req was turned down, or nil if it got no answer.
+func refusal(req any, err error) *Error {
 	ce, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil
@@ -33,9 +34,16 @@ func refusal(err error, sent bool) *Error {
 	}
 	// A request that is too large or cannot be encoded never reaches the code
 	// that states reasons, and sending it again would not help.
-	unfit := ce.Code() == connect.CodeInvalidArgument || ce.Code() == connect.CodeResourceExhausted
-	if unfit && connect.IsWireError(err) || !sent && ce.Code() == connect.CodeInternal {
-		return refusal(api.Errorf(api.InvalidArgument, "%s", ce.Message()), sent)
+	unfit := false
+	switch ce.Code() {
+	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
+		unfit = connect.IsWireError(err)
+	case connect.CodeInternal:
+		_, bad := proto.Marshal(req.(proto.Message))
+		unfit = bad != nil
+	}
+	if unfit {
+		return refusal(req, api.Errorf(api.InvalidArgument, "%s", ce.Message()))
 	}
 	return nil
 }

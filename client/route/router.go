@@ -64,7 +64,6 @@ type attempt struct {
 	started  time.Time
 	patience time.Duration
 
-	sent      bool
 	relayedTo string
 }
 
@@ -82,11 +81,8 @@ type observer struct{ http *http.Client }
 
 func (o observer) Do(req *http.Request) (*http.Response, error) {
 	resp, err := o.http.Do(req)
-	if a, ok := req.Context().Value(attemptKey{}).(*attempt); ok {
-		a.sent = true
-		if err == nil {
-			a.relayedTo = resp.Header.Get(api.LeaderHeader)
-		}
+	if a, ok := req.Context().Value(attemptKey{}).(*attempt); ok && err == nil {
+		a.relayedTo = resp.Header.Get(api.LeaderHeader)
 	}
 	return resp, err
 }
@@ -152,7 +148,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 		}
 		resp, err := method(a.node, a, req)
 		cut := context.Cause(a)
-		refused := refusal(err, a.sent)
+		refused := refusal(req, err)
 		r.end(a, err == nil, refused != nil, cut != nil)
 		switch {
 		case err == nil:
@@ -205,7 +201,6 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	defer r.mu.Unlock()
 	r.waiting.Remove(a.entry)
 	switch {
-	case !a.sent:
 	case succeeded || refused:
 		a.node.heard, a.node.down = now, false
 	case !cut:

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+func init() {
+	var parent string
+	cmd := &cobra.Command{
+		Use:   "add [--parent LAYER] KIND=FILE...",
+		Short: "Upload files as new layers, under a hold",
+		Long: `Add stacks a layer for each file on the parent, uploads them, and prints them
+with their hold. Publish or seal the last one, and then release the hold.`,
+		Example: `  tidemark add disk=rootfs.img
+  tidemark add --parent $LAYER memory=mem.diff disk=disk.diff`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) error {
+		var sources []client.Source
+		for _, arg := range args {
+			kind, path, ok := strings.Cut(arg, "=")
+			if !ok {
+				return fmt.Errorf("%w: %q is not like disk=rootfs.img", errUsage, arg)
+			}
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			source, err := client.Scan(kind, file)
+			if err != nil {
+				return err
+			}
+			sources = append(sources, source)
+		}
+		return addLayers(ctx, r, parent, sources)
+	})
+	r.asHolder(cmd)
+	cmd.Flags().StringVar(&parent, "parent", "", "the `LAYER` to build on; none starts a new chain")
+	root.AddCommand(cmd)
+}
+
+func addLayers(ctx context.Context, r *remote, parent string, sources []client.Source) error {
+	draft, err := r.host().AddLayers(ctx, parent, sources...)
+	if err != nil {
+		return err
+	}
+	if err := draft.Upload(ctx); err != nil {
+		return errors.Join(err, draft.Release(ctx))
+	}
+	resp := &api.AddLayersResponse{Hold: &api.Hold{Id: draft.ID(), Holder: r.holder, Layer: draft.Head(), Token: draft.Request().Token}}
+	for _, l := range draft.Layers() {
+		l = proto.CloneOf(l)
+		l.Transfer = nil // it has been used
+		resp.Layers = append(resp.Layers, l)
+	}
+	r.row("hold " + draft.ID())
+	r.layers(resp.Layers...)
+	return r.object(resp, nil)
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+func init() {
+	var presign bool
+	cmd := &cobra.Command{
+		Use:   "pin SNAPSHOT|LAYER",
+		Short: "Protect a chain until the hold is released",
+		Long: `Pin takes a hold on a snapshot or a sealed layer, and prints it with its chain.
+The hold outlives this command and never expires; end it with tidemark release.`,
+		Example: `  tidemark pin $SNAPSHOT
+  tidemark pin $SNAPSHOT --presign --json | jq -r '.chain[].transfer.url'`,
+		Args: cobra.ExactArgs(1),
+	}
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		hold, err := r.pin(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		req := proto.CloneOf(hold.Request())
+		req.Presign = presign
+		// The same token gives the same hold, as the API shows it.
+		resp, err := r.Raw().Pin(ctx, req)
+		if err == nil && resp.Hold.Released {
+			err = client.ErrReleased
+		}
+		if err != nil {
+			return errors.Join(err, hold.Release(ctx))
+		}
+		r.row("hold " + hold.ID())
+		r.layers(resp.Chain...)
+		for _, l := range resp.Chain {
+			if l.Transfer != nil {
+				r.row(l.Transfer.Url)
+			}
+		}
+		return r.object(resp, nil)
+	})
+	r.asHolder(cmd)
+	cmd.Flags().BoolVar(&presign, "presign", false, "also print a URL for each layer, valid for an hour")
+	root.AddCommand(cmd)
+}
+
+// pin takes either kind of ID. Its first letter says which it is.
+func (r *remote) pin(ctx context.Context, id string) (*client.Hold, error) {
+	if strings.HasPrefix(id, "l") {
+		return r.host().PinLayer(ctx, id)
+	}
+	return r.host().Pin(ctx, id)
+}

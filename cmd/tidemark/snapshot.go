@@ -1,0 +1,3 @@
+package main
+
+var snapshotGroup = commandGroup("snapshot", "Show, list and delete snapshots")

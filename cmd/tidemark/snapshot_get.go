@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "get SNAPSHOT",
+		Short:   "Show a snapshot and its chain",
+		Example: `  tidemark snapshot get $SNAPSHOT --json | jq -r .snapshot.head`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		s, chain, err := r.Snapshot(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		r.row(fmt.Sprintf("snapshot %s in %s %s", s.Id, s.Namespace, labelList(s.Labels)))
+		r.layers(chain...)
+		return r.object(&api.GetSnapshotResponse{Snapshot: s, Chain: chain}, nil)
+	})
+	snapshotGroup.AddCommand(cmd)
+}
