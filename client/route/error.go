@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -23,8 +22,8 @@ func (e *Error) Error() string        { return e.text }
 func (e *Error) Is(target error) bool { return target == error(e.Reason) }
 func (e *Error) Unwrap() []error      { return e.causes }
 
-// refusal returns the reason why req was turned down, or nil if it got no answer.
-func refusal(req any, err error) *Error {
+// refusal returns the reason why a request was turned down, or nil if it got no answer.
+func refusal(err error, unfit bool) *Error {
 	ce, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil
@@ -34,16 +33,9 @@ func refusal(req any, err error) *Error {
 	}
 	// A request that is too large or cannot be encoded never reaches the code
 	// that states reasons, and sending it again would not help.
-	unfit := false
-	switch ce.Code() {
-	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
-		unfit = connect.IsWireError(err)
-	case connect.CodeInternal:
-		_, bad := proto.Marshal(req.(proto.Message))
-		unfit = bad != nil
-	}
-	if unfit {
-		return refusal(req, api.Errorf(api.InvalidArgument, "%s", ce.Message()))
+	rejected := ce.Code() == connect.CodeInvalidArgument || ce.Code() == connect.CodeResourceExhausted
+	if unfit || rejected && connect.IsWireError(err) {
+		return refusal(api.Errorf(api.InvalidArgument, "%s", ce.Message()), false)
 	}
 	return nil
 }

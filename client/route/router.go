@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -64,6 +65,8 @@ type attempt struct {
 	started  time.Time
 	patience time.Duration
 
+	request   proto.Message
+	unfit     bool // the request could not be encoded
 	relayedTo string
 }
 
@@ -80,8 +83,17 @@ func (a *attempt) Value(key any) any {
 type observer struct{ http *http.Client }
 
 func (o observer) Do(req *http.Request) (*http.Response, error) {
+	a, ok := req.Context().Value(attemptKey{}).(*attempt)
+	if !ok {
+		return o.http.Do(req) // a probe
+	}
+	// When a request cannot be encoded, Connect sends an empty one in its place.
+	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
+		a.unfit = true
+		return nil, errors.ErrUnsupported
+	}
 	resp, err := o.http.Do(req)
-	if a, ok := req.Context().Value(attemptKey{}).(*attempt); ok && err == nil {
+	if err == nil {
 		a.relayedTo = resp.Header.Get(api.LeaderHeader)
 	}
 	return resp, err
@@ -146,9 +158,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 		if a == nil {
 			return nil, unanswered(ErrClosed, last)
 		}
+		a.request = any(req).(proto.Message)
 		resp, err := method(a.node, a, req)
 		cut := context.Cause(a)
-		refused := refusal(req, err)
+		refused := refusal(err, a.unfit)
 		r.end(a, err == nil, refused != nil, cut != nil)
 		switch {
 		case err == nil:
@@ -201,6 +214,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	defer r.mu.Unlock()
 	r.waiting.Remove(a.entry)
 	switch {
+	case a.unfit:
 	case succeeded || refused:
 		a.node.heard, a.node.down = now, false
 	case !cut:
