@@ -1,0 +1,226 @@
+package localstore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// sumAttribute holds an object's SHA-256. It is small enough to fit in the inode.
+const sumAttribute = "user.sha256"
+
+// files keeps each object as a file. Three rules make it safe in a power cut:
+//
+//  1. A file's bytes and checksum are durable before it gets its name.
+//  2. Its key stays locked until the name is durable too.
+//  3. An earlier run may have been killed between the two, so a directory and
+//     those above it are synced before this run first answers from it.
+//
+// Directories are never removed, so a PUT or LIST cannot lose one to a DELETE.
+type files struct {
+	bucket, staging string // directories
+	sync            func(*os.File) error
+
+	serial  atomic.Uint64
+	seed    maphash.Seed
+	keys    [1 << 14]sync.RWMutex
+	settled sync.Map // of directories that rule 3 has been applied to
+	// broken is set when a name could not be made durable. After a failed
+	// sync, a later one that succeeds proves nothing.
+	broken atomic.Pointer[error]
+}
+
+func openFiles(dir, bucket string, sync func(*os.File) error) (*files, error) {
+	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), sync: sync, seed: maphash.MakeSeed()}
+	if err := errors.Join(os.RemoveAll(f.staging), os.Mkdir(f.staging, 0o700), os.MkdirAll(f.bucket, 0o755)); err != nil {
+		return nil, err
+	}
+	// The directories above the bucket may be new too. One that we may not read is not.
+	for d := f.bucket; d != "/"; {
+		d = filepath.Dir(d)
+		if err := f.syncDir(d); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func (f *files) path(key string) string { return f.bucket + "/" + key }
+
+func (f *files) lock(key string) *sync.RWMutex {
+	return &f.keys[maphash.String(f.seed, key)%uint64(len(f.keys))]
+}
+
+// openFile is os.OpenFile without the system calls that try to poll the file.
+func openFile(path string, flags int) (*os.File, error) {
+	for {
+		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if err != unix.EINTR {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
+// put stores what body gives, if accept agrees with its size and checksum.
+// Unless it may replace an object, it fails with fs.ErrExist if there is one.
+func (f *files) put(key string, body io.Reader, replace bool, accept func(size int64, sum []byte) error) error {
+	staged := f.staging + "/" + strconv.FormatUint(f.serial.Add(1), 36)
+	err := f.stage(staged, body, accept)
+	if err == nil {
+		err = f.publish(staged, key, replace)
+	}
+	if err != nil {
+		_ = os.Remove(staged) // the next start removes whatever is left
+	}
+	return err
+}
+
+var buffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
+func (f *files) stage(path string, body io.Reader, accept func(int64, []byte) error) error {
+	file, err := openFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := buffers.Get().(*[64 << 10]byte)
+	hash := sha256.New()
+	size, err := io.CopyBuffer(io.MultiWriter(file, hash), body, buffer[:])
+	buffers.Put(buffer)
+	if err != nil {
+		return err
+	}
+	sum := hash.Sum(nil)
+	if err := accept(size, sum); err != nil {
+		return err
+	}
+	if err := unix.Fsetxattr(int(file.Fd()), sumAttribute, sum, 0); err != nil {
+		return fmt.Errorf("record the checksum: %w", err)
+	}
+	return f.sync(file)
+}
+
+func (f *files) publish(staged, key string, replace bool) error {
+	lock := f.lock(key)
+	lock.Lock()
+	defer lock.Unlock()
+
+	path, flags := f.path(key), uint(unix.RENAME_NOREPLACE)
+	if replace {
+		flags = 0
+	}
+	dir := filepath.Dir(path)
+	err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, path, flags)
+	if err == unix.ENOENT {
+		f.settled.Delete(dir) // in case someone removed it by hand
+		if err = os.MkdirAll(dir, 0o755); err == nil {
+			err = unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, path, flags)
+		}
+	}
+	switch err {
+	case nil:
+		if err := f.syncDir(dir); err != nil {
+			f.settled.Delete(dir)
+			return err
+		}
+		return f.settle(dir)
+	case unix.EEXIST:
+		if err := f.settle(dir); err != nil {
+			return err
+		}
+		return fs.ErrExist
+	}
+	return fmt.Errorf("name %s: %w", path, err)
+}
+
+// settle applies rule 3 to a directory.
+func (f *files) settle(dir string) error {
+	if err := f.broken.Load(); err != nil {
+		return *err
+	}
+	if _, done := f.settled.Load(dir); done {
+		return nil
+	}
+	for d := dir; len(d) >= len(f.bucket); d = filepath.Dir(d) {
+		if err := f.syncDir(d); err != nil {
+			return err
+		}
+	}
+	f.settled.Store(dir, true)
+	return nil
+}
+
+func (f *files) syncDir(path string) error {
+	dir, err := openFile(path, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := f.sync(dir); err != nil {
+		err = fmt.Errorf("sync %s: %w; check the disk, then restart the store", path, err)
+		f.broken.Store(&err)
+		return err
+	}
+	return nil
+}
+
+// An object is an open file that is known to be durable.
+type object struct {
+	*os.File
+	info fs.FileInfo
+	sum  []byte // nil if the file was put there by hand
+}
+
+// open fails with fs.ErrNotExist if the key has no object.
+func (f *files) open(key string) (object, error) {
+	lock := f.lock(key)
+	lock.RLock()
+	defer lock.RUnlock()
+
+	path := f.path(key)
+	file, err := openFile(path, unix.O_RDONLY)
+	if errors.Is(err, syscall.ENOTDIR) {
+		return object{}, fs.ErrNotExist
+	} else if err != nil {
+		return object{}, err
+	}
+	o := object{File: file}
+	if o.info, err = file.Stat(); err == nil && o.info.IsDir() {
+		err = fs.ErrNotExist
+	}
+	if err == nil {
+		err = f.settle(filepath.Dir(path))
+	}
+	if err != nil {
+		file.Close()
+		return object{}, err
+	}
+	sum := make([]byte, sha256.Size)
+	if n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum); err == nil && n == len(sum) {
+		o.sum = sum
+	}
+	return o, nil
+}
+
+// remove succeeds if the key has no object afterwards.
+func (f *files) remove(key string) error {
+	switch err := unix.Unlink(f.path(key)); err {
+	case nil, unix.ENOENT, unix.ENOTDIR, unix.EISDIR:
+		return nil
+	default:
+		return fmt.Errorf("remove %s: %w", key, err)
+	}
+}

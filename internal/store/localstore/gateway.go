@@ -1,0 +1,237 @@
+package localstore
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/backend/posix"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+)
+
+// gateway is the backend that versitygw calls. What it does not name is
+// answered with "not implemented", so nothing can write an object past files.
+type gateway struct {
+	backend.BackendUnsupported
+	bucket string
+	files  *files
+	posix  *posix.Posix
+}
+
+var (
+	errNoSuchKey = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	errExists    = s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+)
+
+// validKey reports whether a key is the name of a file inside the bucket.
+func validKey(key string) bool { return fs.ValidPath(key) && key != "." }
+
+// etag has the form of a multipart upload's, so that no client takes it for an MD5.
+func etag(sum []byte) *string { return new(fmt.Sprintf(`"%.16x-1"`, sum)) }
+
+// GetBucketAcl is called first for every request, so it checks the bucket for all.
+func (g *gateway) GetBucketAcl(_ context.Context, in *s3.GetBucketAclInput) ([]byte, error) {
+	_, err := os.Stat(g.files.bucket)
+	if *in.Bucket != g.bucket || errors.Is(err, fs.ErrNotExist) {
+		return nil, s3err.GetBucketErr(s3err.ErrNoSuchBucket, *in.Bucket)
+	}
+	return nil, err
+}
+
+func (g *gateway) HeadBucket(context.Context, *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
+	return &s3.HeadBucketOutput{}, nil
+}
+
+func (g *gateway) GetBucketPolicy(context.Context, string) ([]byte, error) {
+	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
+}
+
+func (g *gateway) GetBucketCors(context.Context, string) ([]byte, error) {
+	return nil, s3err.GetAPIError(s3err.ErrNoSuchCORSConfiguration)
+}
+
+func (g *gateway) GetObjectLockConfiguration(context.Context, string) ([]byte, error) {
+	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
+}
+
+func (g *gateway) GetBucketVersioning(context.Context, string) (s3response.GetBucketVersioningOutput, error) {
+	return s3response.GetBucketVersioningOutput{}, nil
+}
+
+func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
+	if !validKey(*in.Key) {
+		return out, s3err.GetAPIError(s3err.ErrInvalidRequest)
+	}
+	if in.IfMatch != nil || in.IfNoneMatch != nil && *in.IfNoneMatch != "*" {
+		return out, s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	body := in.Body
+	for kind, sum := range map[utils.HashType]*string{
+		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C,
+		utils.HashTypeCRC64NVME: in.ChecksumCRC64NVME, utils.HashTypeSha1: in.ChecksumSHA1,
+	} {
+		if sum != nil {
+			if body, err = utils.NewHashReader(body, *sum, kind); err != nil {
+				return out, err
+			}
+		}
+	}
+	err = g.files.put(*in.Key, body, in.IfNoneMatch == nil, func(size int64, sum []byte) error {
+		out = s3response.PutObjectOutput{ETag: *etag(sum), Size: &size, ChecksumSHA256: checksum(sum)}
+		if size != *in.ContentLength {
+			return s3err.GetAPIError(s3err.ErrContentLengthMismatch)
+		}
+		if in.ChecksumSHA256 != nil && *in.ChecksumSHA256 != *out.ChecksumSHA256 {
+			return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithmSha256)
+		}
+		return nil
+	})
+	if err == fs.ErrExist {
+		err = errExists
+	}
+	if err != nil {
+		return s3response.PutObjectOutput{}, err
+	}
+	return out, nil
+}
+
+func checksum(sum []byte) *string {
+	if sum == nil {
+		return nil
+	}
+	return new(base64.StdEncoding.EncodeToString(sum))
+}
+
+func (g *gateway) GetObject(_ context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	if !validKey(*in.Key) {
+		return nil, errNoSuchKey
+	}
+	o, err := g.files.open(*in.Key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errNoSuchKey
+	} else if err != nil {
+		return nil, err
+	}
+	tag, size := etag(o.sum), o.info.Size()
+	start, length, partial, err := backend.ParseObjectRange(size, *in.Range)
+	if err == nil {
+		err = backend.EvaluatePreconditions(*tag, o.info.ModTime(), backend.PreConditions{
+			IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModSince: in.IfModifiedSince, IfUnmodeSince: in.IfUnmodifiedSince,
+		})
+	}
+	if err != nil {
+		o.Close()
+		return nil, err
+	}
+	out := &s3.GetObjectOutput{
+		Body:          &backend.FileSectionReadCloser{R: io.NewSectionReader(o, start, length), F: o.File},
+		ContentLength: &length,
+		ContentType:   new("application/octet-stream"),
+		AcceptRanges:  new("bytes"),
+		ETag:          tag,
+		LastModified:  new(o.info.ModTime()),
+	}
+	if partial {
+		out.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", start, start+length-1, size))
+	} else if in.ChecksumMode == types.ChecksumModeEnabled {
+		out.ChecksumSHA256 = checksum(o.sum)
+	}
+	return out, nil
+}
+
+func (g *gateway) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
+	got, err := g.GetObject(ctx, &s3.GetObjectInput{
+		Key: in.Key, Range: in.Range, ChecksumMode: in.ChecksumMode,
+		IfMatch: in.IfMatch, IfNoneMatch: in.IfNoneMatch, IfModifiedSince: in.IfModifiedSince, IfUnmodifiedSince: in.IfUnmodifiedSince,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer got.Body.Close()
+	return &s3.HeadObjectOutput{
+		ContentLength: got.ContentLength, ContentType: got.ContentType, ContentRange: got.ContentRange, AcceptRanges: got.AcceptRanges,
+		ETag: got.ETag, LastModified: got.LastModified, ChecksumSHA256: got.ChecksumSHA256,
+	}, nil
+}
+
+func (g *gateway) remove(key string) error {
+	if !validKey(key) {
+		return nil // no object has it
+	}
+	return g.files.remove(key)
+}
+
+func (g *gateway) DeleteObject(_ context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	if in.IfMatch != nil {
+		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
+	}
+	return &s3.DeleteObjectOutput{}, g.remove(*in.Key)
+}
+
+func (g *gateway) DeleteObjects(_ context.Context, in *s3.DeleteObjectsInput) (s3response.DeleteResult, error) {
+	var result s3response.DeleteResult
+	for _, o := range in.Delete.Objects {
+		if err := g.remove(backend.GetStringFromPtr(o.Key)); err != nil {
+			result.Error = append(result.Error, s3err.ObjectDeleteError(o.Key, nil, err))
+		} else {
+			result.Deleted = append(result.Deleted, types.DeletedObject{Key: o.Key})
+		}
+	}
+	return result, nil
+}
+
+func (g *gateway) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
+	return g.posix.ListObjectsV2Parametrized(ctx, in, g.describer)
+}
+
+func (g *gateway) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
+	return g.posix.ListObjectsParametrized(ctx, in, g.describer)
+}
+
+// describer returns what turns a directory entry into an entry of a listing.
+func (g *gateway) describer(string, bool) backend.GetObjFunc {
+	return func(key string, entry fs.DirEntry) (s3response.Object, error) {
+		if entry.IsDir() {
+			return s3response.Object{}, backend.ErrSkipObj
+		}
+		o, err := g.files.open(key)
+		if errors.Is(err, fs.ErrNotExist) {
+			return s3response.Object{}, backend.ErrSkipObj
+		} else if err != nil {
+			return s3response.Object{}, err
+		}
+		defer o.Close()
+		return s3response.Object{
+			Key: &key, Size: new(o.info.Size()), ETag: etag(o.sum), LastModified: new(o.info.ModTime()),
+			StorageClass: types.ObjectStorageClassStandard,
+		}, nil
+	}
+}
+
+// Multipart uploads can be begun, listed and aborted, which the reconciler's
+// work needs. They cannot be completed, because Tidemark never uploads that way.
+
+func (g *gateway) CreateMultipartUpload(ctx context.Context, in s3response.CreateMultipartUploadInput) (s3response.InitiateMultipartUploadResult, error) {
+	return g.posix.CreateMultipartUpload(ctx, in)
+}
+
+func (g *gateway) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	return g.posix.UploadPart(ctx, in)
+}
+
+func (g *gateway) ListMultipartUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (s3response.ListMultipartUploadsResult, error) {
+	return g.posix.ListMultipartUploads(ctx, in)
+}
+
+func (g *gateway) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
+	return g.posix.AbortMultipartUpload(ctx, in)
+}

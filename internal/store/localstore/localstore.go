@@ -1,0 +1,74 @@
+// Package localstore serves one bucket from a directory, for clusters on one
+// machine. The S3 protocol and its signatures are versitygw's. The way objects
+// reach the disk is ours, because versitygw never syncs.
+//
+// No reply to a PUT, HEAD or GET, a 412 included, vouches for anything that a
+// power cut could take. A DELETE is not synced: an object that a power cut
+// brings back is a stray, and the reconciler removes it again.
+package localstore
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/versity/versitygw/backend/meta"
+	"github.com/versity/versitygw/backend/posix"
+	"github.com/versity/versitygw/embedgw"
+
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+const maxConnections = 100_000
+
+// Serve runs the store until the context ends. It changes the working
+// directory, and a process can run only one store.
+func Serve(ctx context.Context, c config.LocalStore) error {
+	dir, err := filepath.Abs(c.Dir)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	root, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := syscall.Flock(int(root.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("%s is in use by another store; stop that one or choose another dir (%w)", dir, err)
+	}
+	if err := (meta.XattrMeta{}).Test(dir); err != nil {
+		return fmt.Errorf("%s: %w; choose a dir on ext4 or XFS", dir, err)
+	}
+
+	objects, err := openFiles(dir, c.Bucket, newSyncer(root).sync)
+	if err != nil {
+		return err
+	}
+	plain, err := posix.New(dir, meta.XattrMeta{}, posix.PosixOpts{})
+	if err != nil {
+		return err
+	}
+	defer plain.Shutdown()
+	err = embedgw.RunVersityGW(ctx, &gateway{bucket: c.Bucket, files: objects, posix: plain}, &embedgw.Config{
+		RootUserAccess:    c.AccessKey,
+		RootUserSecret:    c.SecretKey,
+		Ports:             []string{c.Listen},
+		MaxConnections:    maxConnections,
+		MaxRequests:       maxConnections,
+		MultipartMaxParts: 10_000,
+		HealthPath:        "/healthz",
+		KeepAlive:         true,
+		Quiet:             true,
+		DisableACLs:       true,
+		IAMCacheDisable:   true,
+	})
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("serve on %s: %w", c.Listen, err)
+	}
+	return nil
+}

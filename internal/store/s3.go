@@ -1,0 +1,240 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+const (
+	// pageSize is the most keys that S3 lists or deletes in one request.
+	pageSize       = 1000
+	checksumHeader = "X-Amz-Checksum-Sha256"
+)
+
+var errUnmentioned = errors.New("the store's reply does not mention the key")
+
+type s3 struct {
+	core   *minio.Core
+	bucket string
+	where  string // for errors
+}
+
+// NewS3 returns a bucket of an S3-compatible store. It does not use the network.
+func NewS3(c config.Store) (Bucket, error) {
+	u, err := url.Parse(c.URL)
+	if err != nil {
+		return nil, fmt.Errorf("store: %w", err)
+	}
+	core, err := minio.NewCore(u.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+		Secure:     u.Scheme == "https",
+		Region:     cmp.Or(c.Region, "us-east-1"), // without one, the client asks the store
+		MaxRetries: 1,                             // this counts the first attempt
+		Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+			TLSHandshakeTimeout: 10 * time.Second,
+			MaxIdleConnsPerHost: 1024,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store %s: %w", c.URL, err)
+	}
+	return &s3{core: core, bucket: c.Bucket, where: c.URL + "/" + c.Bucket}, nil
+}
+
+// failed says which request to which store an error came from.
+func (s *s3) failed(verb, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s/%s: %w", verb, s.where, key, err)
+}
+
+func code(err error) string { return minio.ToErrorResponse(err).Code }
+
+func (s *s3) Create(ctx context.Context, key string, data []byte) error {
+	sum := sha256.Sum256(data)
+	options := minio.PutObjectOptions{
+		DisableContentSha256: true, // this turns off chunked signing; the whole body is signed
+		UserMetadata:         map[string]string{checksumHeader: base64.StdEncoding.EncodeToString(sum[:])},
+	}
+	options.SetMatchETagExcept("*")
+	_, err := s.core.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
+	if code(err) == minio.PreconditionFailed {
+		err = ErrExists
+	}
+	return s.failed("create", key, err)
+}
+
+func (s *s3) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, _, _, err := s.core.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	if code(err) == minio.NoSuchKey {
+		err = s.confirmMissing(ctx)
+	}
+	return body, s.failed("read", key, err)
+}
+
+// confirmMissing returns ErrMissing if the bucket is there. The client reports
+// any 404 that it cannot parse as a missing key, even one from a wrong server.
+func (s *s3) confirmMissing(ctx context.Context) error {
+	exists, err := s.core.BucketExists(ctx, s.bucket)
+	switch {
+	case err != nil:
+		return err
+	case !exists:
+		return errors.New("the bucket does not exist")
+	}
+	return ErrMissing
+}
+
+func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
+	info, err := s.core.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{Checksum: true})
+	stored, _ := base64.StdEncoding.DecodeString(info.ChecksumSHA256)
+	switch {
+	case code(err) == minio.NoSuchKey:
+		// The reply to a HEAD does not say whether the key or the bucket is missing.
+		return s.verifyBytes(ctx, key, size, sum)
+	case err != nil:
+	case info.Size != size:
+		err = ErrMismatch
+	case len(info.ChecksumSHA256) != base64.StdEncoding.EncodedLen(len(sum)) || len(stored) != len(sum):
+		// The store has no checksum, or only one of a multipart upload's parts.
+		return s.verifyBytes(ctx, key, size, sum)
+	case [32]byte(stored) != sum:
+		err = ErrMismatch
+	}
+	return s.failed("verify", key, err)
+}
+
+func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]byte) error {
+	body, err := s.Open(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	hash := sha256.New()
+	n, err := io.Copy(hash, body)
+	if err == nil && (n != size || [32]byte(hash.Sum(nil)) != sum) {
+		err = ErrMismatch
+	}
+	return s.failed("verify", key, err)
+}
+
+func (s *s3) Delete(ctx context.Context, keys []string) []error {
+	objects := make(chan minio.ObjectInfo, len(keys))
+	for _, key := range keys {
+		objects <- minio.ObjectInfo{Key: key}
+	}
+	close(objects)
+
+	said := make(map[string]error, len(keys))
+	for result := range s.core.RemoveObjectsWithResult(ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
+		// A status means that the error is the whole request's, not this key's.
+		if e := minio.ToErrorResponse(result.Err); e.Code == minio.NoSuchKey && e.StatusCode == 0 {
+			result.Err = nil
+		}
+		if said[result.ObjectName] == nil {
+			said[result.ObjectName] = result.Err
+		}
+	}
+	errs := make([]error, len(keys))
+	for i, key := range keys {
+		err, mentioned := said[key]
+		if !mentioned {
+			err = errors.Join(errUnmentioned, said[""]) // an unreadable reply is filed under no key
+		}
+		errs[i] = s.failed("delete", key, err)
+	}
+	return errs
+}
+
+func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
+	noOwners := false
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: pageSize, FetchOwner: &noOwners}
+	for info := range s.core.ListObjectsIter(ctx, s.bucket, options) {
+		if info.Err != nil {
+			return nil, false, s.failed("list", prefix, info.Err)
+		}
+		if objects = append(objects, Object{Key: info.Key, Size: info.Size}); len(objects) == pageSize {
+			return objects, true, nil
+		}
+	}
+	// The iterator ends silently when it is cancelled, and that is not the end of the keys.
+	if err := ctx.Err(); err != nil {
+		return nil, false, s.failed("list", prefix, err)
+	}
+	return objects, false, nil
+}
+
+func (s *s3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
+	var uploads []Upload
+	var page minio.ListMultipartUploadsResult
+	for {
+		var err error
+		page, err = s.core.ListMultipartUploads(ctx, s.bucket, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", pageSize)
+		if err != nil {
+			return nil, s.failed("list uploads", prefix, err)
+		}
+		for _, u := range page.Uploads {
+			uploads = append(uploads, Upload{Key: u.Key, ID: u.UploadID})
+		}
+		if !page.IsTruncated {
+			return uploads, nil
+		}
+	}
+}
+
+// Abort succeeds if the upload is already gone, so that it can be repeated.
+func (s *s3) Abort(ctx context.Context, upload Upload) error {
+	err := s.core.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.ID)
+	if code(err) == minio.NoSuchUpload {
+		return nil
+	}
+	return s.failed("abort", upload.Key, err)
+}
+
+func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
+	headers := map[string]string{
+		"Content-Length": strconv.FormatInt(size, 10),
+		"If-None-Match":  "*",
+		checksumHeader:   base64.StdEncoding.EncodeToString(sum[:]),
+	}
+	return s.presign(http.MethodPut, key, headers, valid)
+}
+
+func (s *s3) PresignGet(key string, valid time.Duration) (Transfer, error) {
+	return s.presign(http.MethodGet, key, nil, valid)
+}
+
+// presign covers the headers with the signature, so none can be dropped or changed.
+func (s *s3) presign(method, key string, headers map[string]string, valid time.Duration) (Transfer, error) {
+	signed := make(http.Header, len(headers))
+	for name, value := range headers {
+		signed.Set(name, value)
+	}
+	u, err := s.core.PresignHeader(context.Background(), method, s.bucket, key, valid, nil, signed)
+	if err != nil {
+		return Transfer{}, s.failed("presign", key, err)
+	}
+	return Transfer{URL: u.String(), Headers: headers}, nil
+}

@@ -1,0 +1,138 @@
+package store_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/storetest"
+)
+
+func connect(t *testing.T, c config.Store) store.Bucket {
+	t.Helper()
+	b, err := store.NewS3(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// scripted returns a bucket whose server is a handler.
+func scripted(t *testing.T, handler http.HandlerFunc) store.Bucket {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return connect(t, config.Store{URL: server.URL, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+}
+
+func TestS3OnTheLocalStore(t *testing.T) {
+	c := localtest.Bucket(t)
+	core, err := minio.NewCore(strings.TrimPrefix(c.URL, "http://"),
+		&minio.Options{Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: "us-east-1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	storetest.Run(t, storetest.Subject{
+		Bucket: connect(t, c),
+		BeginUpload: func(ctx context.Context, key string) (string, error) {
+			return core.NewMultipartUpload(ctx, c.Bucket, key, minio.PutObjectOptions{})
+		},
+	})
+}
+
+func TestAWrongBucketDecidesNothing(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{StoresOnly: true})
+	right := cluster.Buckets()[0]
+	noBucket, noRight := right, right
+	noBucket.Bucket, noRight.SecretKey = "absent", "wrong"
+
+	storetest.WantUndecided(t.Context(), t, connect(t, noBucket))
+	storetest.WantUndecided(t.Context(), t, connect(t, noRight))
+	storetest.WantUndecided(t.Context(), t, scripted(t, http.NotFound))
+
+	if err := os.Remove(filepath.Join(cluster.Stores()[0].Dir, right.Bucket)); err != nil {
+		t.Fatal(err)
+	}
+	storetest.WantUndecided(t.Context(), t, connect(t, right))
+}
+
+func TestEachCallIsOneAttempt(t *testing.T) {
+	var requests atomic.Int32
+	storetest.WantUndecided(t.Context(), t, scripted(t, func(w http.ResponseWriter, _ *http.Request) {
+		requests.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	if n := requests.Load(); n != 6 {
+		t.Errorf("6 calls made %d requests", n)
+	}
+}
+
+func TestDeleteReadsTheReplyKeyByKey(t *testing.T) {
+	keys := []string{"a", "b", "c", "d", "e"}
+	for _, c := range []struct {
+		name, reply, gone string
+		status            int
+	}{
+		{"mixed", `<DeleteResult><Deleted><Key>d</Key></Deleted><Deleted><Key>other</Key></Deleted>
+			<Error><Key>a</Key><Code>InternalError</Code></Error><Error><Key>b</Key><Code>NoSuchKey</Code></Error>
+			<Error><Key>c</Key><Code>InvalidArgument</Code></Error></DeleteResult>`, "bd", 200},
+		{"contradictory", `<DeleteResult><Deleted><Key>a</Key></Deleted><Error><Key>a</Key><Code>SlowDown</Code></Error></DeleteResult>`, "", 200},
+		{"no entries", `<DeleteResult></DeleteResult>`, "", 200},
+		{"no body", ``, "", 200},
+		{"cut short", `<DeleteResult><Deleted><Key>a</Key></Deleted><Dele`, "", 200},
+		{"an error under 200", `<Error><Code>NoSuchKey</Code></Error>`, "", 200},
+		{"the whole request's 404", `<Error><Code>NoSuchKey</Code></Error>`, "", 404},
+	} {
+		bucket := scripted(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(c.status)
+			io.WriteString(w, c.reply)
+		})
+		gone := ""
+		for i, err := range bucket.Delete(t.Context(), keys) {
+			if err == nil {
+				gone += keys[i]
+			}
+		}
+		if gone != c.gone {
+			t.Errorf("%s: %q count as gone, want %q", c.name, gone, c.gone)
+		}
+	}
+}
+
+func TestVerifyHashesTheBodyWithoutAWholeChecksum(t *testing.T) {
+	for _, stored := range []string{"", strings.Repeat("A", 43) + "=-2"} {
+		body := "bytes"
+		bucket := scripted(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("X-Amz-Checksum-Sha256", stored)
+			w.Header().Set("Last-Modified", "Mon, 04 Jan 2027 09:00:00 GMT")
+			w.Header().Set("Content-Length", "5")
+			io.WriteString(w, body)
+		})
+		sum := sha256.Sum256([]byte("bytes"))
+		if err := bucket.Verify(t.Context(), "key", 5, sum); err != nil {
+			t.Errorf("the right bytes: %v", err)
+		}
+		body = "other"
+		if err := bucket.Verify(t.Context(), "key", 5, sum); !errors.Is(err, store.ErrMismatch) {
+			t.Errorf("other bytes: %v", err)
+		}
+		body = "by"
+		if err := bucket.Verify(t.Context(), "key", 5, sum); err == nil || errors.Is(err, store.ErrMismatch) {
+			t.Errorf("a broken connection: got %v, want an error that decides nothing", err)
+		}
+	}
+}

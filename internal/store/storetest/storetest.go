@@ -1,0 +1,352 @@
+// Package storetest is the conformance suite for buckets.
+package storetest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A Subject is a bucket to test. It need not be empty.
+type Subject struct {
+	store.Bucket
+	// BeginUpload starts a multipart upload, which a Bucket has no call for.
+	BeginUpload func(ctx context.Context, key string) (id string, err error)
+}
+
+// Run checks all that store.Bucket promises.
+func Run(t *testing.T, s Subject) {
+	for name, check := range map[string]func(trial){
+		"Create":              trial.create,
+		"CreateRace":          trial.createRace,
+		"Verify":              trial.verify,
+		"Delete":              trial.delete,
+		"List":                trial.list,
+		"ChurnInOnePrefix":    trial.churn,
+		"PresignedTransfers":  trial.transfers,
+		"PresignedPutIsBound": trial.boundPut,
+		"PresignedURLExpires": trial.expiry,
+		"Uploads":             trial.uploads,
+		"Cancelled":           trial.cancelled,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(trial{T: t, Subject: s, ctx: t.Context(), prefix: "storetest/" + rand.Text() + "/"})
+		})
+	}
+}
+
+// A trial is one check, with keys of its own.
+type trial struct {
+	*testing.T
+	Subject
+	ctx    context.Context
+	prefix string
+}
+
+func (t trial) want(what string, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (t trial) wantBytes(key string, want []byte) {
+	t.Helper()
+	body, err := t.Open(t.ctx, key)
+	t.want("open", err, nil)
+	defer body.Close()
+	got, err := io.ReadAll(body)
+	if err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("read %d bytes (%v), want the %d that were stored", len(got), err, len(want))
+	}
+	t.want("verify", t.Verify(t.ctx, key, int64(len(want)), sha256.Sum256(want)), nil)
+}
+
+func (t trial) wantMissing(key string) {
+	t.Helper()
+	_, err := t.Open(t.ctx, key)
+	t.want("open", err, store.ErrMissing)
+	t.want("verify", t.Verify(t.ctx, key, 0, sha256.Sum256(nil)), store.ErrMissing)
+}
+
+func (t trial) create() {
+	key := t.prefix + "a/b"
+	t.wantMissing(key)
+	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
+	t.want("create again", t.Create(t.ctx, key, []byte("second")), store.ErrExists)
+	t.wantBytes(key, []byte("first"))
+	t.wantMissing(t.prefix + "a")
+	t.wantMissing(key + "/c")
+}
+
+func (t trial) createRace() {
+	var winners, winner atomic.Int32
+	var racers errgroup.Group
+	for i := range 16 {
+		racers.Go(func() error {
+			err := t.Create(t.ctx, t.prefix+"key", []byte{byte(i)})
+			if err == nil {
+				winners.Add(1)
+				winner.Store(int32(i))
+			}
+			return nil // a loser may also be told to try again
+		})
+	}
+	_ = racers.Wait()
+	if winners.Load() != 1 {
+		t.Fatalf("%d creates of one key succeeded", winners.Load())
+	}
+	t.wantBytes(t.prefix+"key", []byte{byte(winner.Load())})
+}
+
+func (t trial) verify() {
+	key, data := t.prefix+"key", []byte("bytes")
+	t.want("create", t.Create(t.ctx, key, data), nil)
+	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), store.ErrMismatch)
+	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), store.ErrMismatch)
+}
+
+func (t trial) delete() {
+	kept, gone := t.prefix+"kept", t.prefix+"gone & <escaped>"
+	t.want("create", errors.Join(t.Create(t.ctx, kept, []byte("k")), t.Create(t.ctx, gone, []byte("g"))), nil)
+	for range 2 {
+		errs := t.Delete(t.ctx, []string{gone, t.prefix + "never", gone})
+		if len(errs) != 3 || errors.Join(errs...) != nil {
+			t.Fatalf("delete: got %v, want three times nil", errs)
+		}
+	}
+	if errs := t.Delete(t.ctx, nil); len(errs) != 0 {
+		t.Fatalf("delete no keys: %v", errs)
+	}
+	t.wantMissing(gone)
+	t.wantBytes(kept, []byte("k"))
+}
+
+func (t trial) listAll(prefix, after string) (all []store.Object, pages int) {
+	t.Helper()
+	for more := true; more; pages++ {
+		var page []store.Object
+		var err error
+		page, more, err = t.List(t.ctx, prefix, after)
+		t.want("list", err, nil)
+		if all = append(all, page...); len(page) > 0 {
+			after = page[len(page)-1].Key
+		} else if more {
+			t.Fatal("an empty page says that there is more")
+		}
+	}
+	return all, pages
+}
+
+func (t trial) list() {
+	var want []store.Object
+	var keys []string
+	var puts errgroup.Group
+	puts.SetLimit(64)
+	for i := range 1100 {
+		o := store.Object{Key: fmt.Sprintf("%sin/%d/%04d", t.prefix, i/400, i), Size: int64(i % 7)}
+		want, keys = append(want, o), append(keys, o.Key)
+		puts.Go(func() error { return t.Create(t.ctx, o.Key, make([]byte, o.Size)) })
+	}
+	t.want("create", errors.Join(puts.Wait(), t.Create(t.ctx, t.prefix+"inside", nil)), nil)
+
+	if got, pages := t.listAll(t.prefix+"in/", ""); !slices.Equal(got, want) || pages < 2 {
+		t.Fatalf("listed %d objects in %d pages, want %d, in order and in several pages", len(got), pages, len(want))
+	}
+	t.want("delete a full batch", errors.Join(t.Delete(t.ctx, keys[:1000])...), nil)
+	if got, _ := t.listAll(t.prefix+"in/", ""); !slices.Equal(got, want[1000:]) {
+		t.Fatalf("%d objects are left, want the last 100", len(got))
+	}
+	if got, _ := t.listAll(t.prefix+"in/", keys[1049]+"-absent"); !slices.Equal(got, want[1050:]) {
+		t.Fatalf("listed %d objects after a key that has none, want the last 50", len(got))
+	}
+	if got, _ := t.listAll(t.prefix+"nothing/", ""); len(got) != 0 {
+		t.Fatalf("listed %v under an unused prefix", got)
+	}
+}
+
+// churn empties a prefix again and again, which is when a store that keeps
+// files may remove a directory from under a PUT or a LIST.
+func (t trial) churn() {
+	anchor := t.prefix + "z/anchor"
+	t.want("create", t.Create(t.ctx, anchor, nil), nil)
+	var workers errgroup.Group
+	for w := range 4 {
+		workers.Go(func() error {
+			for i := range 25 {
+				key := fmt.Sprintf("%sa/b/%d-%d", t.prefix, w, i)
+				created := t.Create(t.ctx, key, nil)
+				page, _, listed := t.List(t.ctx, t.prefix, "")
+				if err := errors.Join(created, listed, t.Delete(t.ctx, []string{key})[0]); err != nil {
+					return err
+				}
+				if !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
+					return fmt.Errorf("%v lacks %s or the anchor", page, key)
+				}
+			}
+			return nil
+		})
+	}
+	t.want("churn", workers.Wait(), nil)
+}
+
+// send makes a presigned request, and returns the reply's status and body.
+func (t trial) send(method string, transfer store.Transfer, body []byte) (int, []byte) {
+	t.Helper()
+	req, err := http.NewRequestWithContext(t.ctx, method, transfer.URL, bytes.NewReader(body))
+	t.want("request", err, nil)
+	for name, value := range transfer.Headers {
+		req.Header.Set(name, value)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	t.want(method, err, nil)
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(resp.Body)
+	t.want(method, err, nil)
+	return resp.StatusCode, reply
+}
+
+func (t trial) presignPut(key string, data []byte, valid time.Duration) store.Transfer {
+	t.Helper()
+	put, err := t.PresignPut(key, int64(len(data)), sha256.Sum256(data), valid)
+	t.want("presign", err, nil)
+	return put
+}
+
+func (t trial) transfers() {
+	for _, size := range []int{0, 1, 16 << 10, 5<<20 + 1} {
+		key, data := t.prefix+strconv.Itoa(size), make([]byte, size)
+		rand.Read(data)
+		put := t.presignPut(key, data, time.Hour)
+		get, err := t.PresignGet(key, time.Hour)
+		t.want("presign", err, nil)
+
+		if status, _ := t.send(http.MethodGet, get, nil); status != http.StatusNotFound {
+			t.Fatalf("GET before the PUT: %d", status)
+		}
+		for _, want := range []int{http.StatusOK, http.StatusPreconditionFailed} {
+			if status, reply := t.send(http.MethodPut, put, data); status != want {
+				t.Fatalf("PUT of %d bytes: got %d %s, want %d", size, status, reply, want)
+			}
+		}
+		if status, got := t.send(http.MethodGet, get, nil); status != http.StatusOK || !bytes.Equal(got, data) {
+			t.Fatalf("GET of %d bytes: %d with %d bytes", size, status, len(got))
+		}
+		if status, _ := t.send(http.MethodDelete, get, nil); status != http.StatusForbidden {
+			t.Fatalf("DELETE with the URL of a GET: %d", status)
+		}
+		t.wantBytes(key, data)
+		if size > 100 {
+			get.Headers = map[string]string{"Range": "bytes=10-99"}
+			if status, got := t.send(http.MethodGet, get, nil); status != http.StatusPartialContent || !bytes.Equal(got, data[10:100]) {
+				t.Fatalf("GET of a range: %d with %d bytes", status, len(got))
+			}
+		}
+	}
+}
+
+func (t trial) boundPut() {
+	key, data, other := t.prefix+"key", []byte("declared"), []byte("imposter")
+	put := t.presignPut(key, data, time.Hour)
+	refused := func(what string, transfer store.Transfer, body []byte) {
+		t.Helper()
+		if status, reply := t.send(http.MethodPut, transfer, body); status/100 != 4 {
+			t.Fatalf("PUT with %s: got %d %s, want a refusal", what, status, reply)
+		}
+		t.wantMissing(key)
+	}
+	refused("other bytes", put, other)
+	refused("too few bytes", put, data[:7])
+	refused("too many bytes", put, append(other, 0))
+	refused("another key", store.Transfer{URL: strings.Replace(put.URL, "/key", "/kez", 1), Headers: put.Headers}, data)
+
+	wrongSize, err := t.PresignPut(key, int64(len(data))+1, sha256.Sum256(data), time.Hour)
+	t.want("presign", err, nil)
+	refused("the right checksum and a wrong size", wrongSize, data)
+
+	sum := sha256.Sum256(other)
+	for name := range put.Headers {
+		changed := store.Transfer{URL: put.URL, Headers: maps.Clone(put.Headers)}
+		if strings.EqualFold(name, "X-Amz-Checksum-Sha256") {
+			changed.Headers[name] = base64.StdEncoding.EncodeToString(sum[:])
+			refused("other bytes and their checksum", changed, other)
+		}
+		if delete(changed.Headers, name); !strings.EqualFold(name, "Content-Length") { // which the client adds
+			refused("no "+name, changed, data)
+		}
+	}
+}
+
+func (t trial) expiry() {
+	put := t.presignPut(t.prefix+"key", nil, time.Second)
+	time.Sleep(2100 * time.Millisecond)
+	if status, _ := t.send(http.MethodPut, put, nil); status != http.StatusForbidden {
+		t.Fatalf("PUT with an expired URL: %d", status)
+	}
+}
+
+func (t trial) uploads() {
+	var begun []store.Upload
+	for _, name := range []string{"in/a", "in/b", "out/c"} {
+		id, err := t.BeginUpload(t.ctx, t.prefix+name)
+		t.want("begin", err, nil)
+		begun = append(begun, store.Upload{Key: t.prefix + name, ID: id})
+	}
+	for i, upload := range begun[:2] {
+		if got, err := t.Uploads(t.ctx, t.prefix+"in/"); err != nil || !slices.Equal(got, begun[i:2]) {
+			t.Fatalf("got %v, %v, want %v", got, err, begun[i:2])
+		}
+		t.want("abort", t.Abort(t.ctx, upload), nil)
+		t.want("abort again", t.Abort(t.ctx, upload), nil)
+	}
+	if got, err := t.Uploads(t.ctx, t.prefix); err != nil || !slices.Equal(got, begun[2:]) {
+		t.Fatalf("got %v, %v, want %v", got, err, begun[2:])
+	}
+	if got, _ := t.listAll(t.prefix, ""); len(got) != 0 {
+		t.Fatalf("unfinished uploads are listed as objects: %v", got)
+	}
+}
+
+func (t trial) cancelled() {
+	ctx, cancel := context.WithCancel(t.ctx)
+	cancel()
+	WantUndecided(ctx, t.T, t.Bucket)
+}
+
+// WantUndecided checks that every call fails, and that none claims to know
+// anything. It is for a bucket that cannot be reached.
+func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
+	t.Helper()
+	const key = "storetest/undecided"
+	errs := map[string]error{
+		"Create": b.Create(ctx, key, []byte("data")),
+		"Verify": b.Verify(ctx, key, 0, [32]byte{}),
+		"Delete": b.Delete(ctx, []string{key})[0],
+	}
+	_, errs["Open"] = b.Open(ctx, key)
+	_, _, errs["List"] = b.List(ctx, "storetest/", "")
+	_, errs["Uploads"] = b.Uploads(ctx, "storetest/")
+	for call, err := range errs {
+		if err == nil || errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrMismatch) {
+			t.Errorf("%s: got %v, want an error that decides nothing", call, err)
+		}
+	}
+}
