@@ -1,0 +1,47 @@
+# `make help` lists the targets. Each installs what it needs, and after that
+# works with no network.
+
+STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
+BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
+PROTOC_GEN_GO := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+
+# A tool is installed again when its version changes, because that renames its stamp.
+stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
+
+.PHONY: build test lint model generate system-packages clean help
+
+build: ## Build bin/tidemark
+	go build -o bin/tidemark ./cmd/tidemark
+
+# Tests start the binary, which Go's test cache cannot see; hence -count=1.
+test: system-packages lint model ## Run the linters, the models, and all tests with the race detector
+	go test -race -count=1 -timeout 30m ./...
+
+lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+	.tools/staticcheck ./...
+
+model: ## Check the protocol's models exhaustively; V=1 prints the traces
+	go test $(if $(V),-v) ./model
+
+generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
+	cd api && ../.tools/buf generate
+
+.tools/stamps/%:
+	GOBIN="$(CURDIR)/.tools" go install $*
+	@rm -f $(firstword $(subst @, ,$@))@*
+	@mkdir -p $(@D) && touch $@
+
+# The race detector needs a C compiler, and some tests use curl as the client.
+system-packages:
+	@{ command -v "$$(go env CC)" && command -v curl; } >/dev/null \
+		|| { apt-get update && apt-get install -y gcc libc6-dev curl; } \
+		|| { echo "install a C compiler and curl, then run make again"; exit 1; }
+
+clean: ## Remove what make built and installed
+	rm -rf bin .tools
+
+help: ## List the targets
+	@sed -n 's/^\([a-z-]*\):.*## \(.*\)/\1\t\2/p' $(MAKEFILE_LIST) | expand -t 14

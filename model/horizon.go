@@ -1,0 +1,191 @@
+package model
+
+// One shard's token horizon, through downtime and wild clocks. Every time is
+// kept as its distance from the true present, so the states are few although
+// time never ends.
+const (
+	window = 2
+	maxLag = 7 // time stops rather than take the horizon further behind
+	wild   = 3 // how far off a wild clock is
+)
+
+// A tick is what the arbiter saw in one unit of monotonic time. Its tokens are
+// kept as how far ahead of the true time they were when they were accepted.
+type tick struct {
+	any            bool
+	oldest, newest int8
+	prompt         bool // one of them was brand new, from a right clock
+	tried          bool // a client with a right clock sent one, accepted or not
+}
+
+// A token is the one request that the model follows from birth to expiry.
+type token struct {
+	born, right        bool
+	age                int8 // the true time less its timestamp
+	recorded, executed bool
+}
+
+type horizon struct {
+	lag   int8 // the true time less the horizon
+	skew  int8 // the arbiter's wall clock less the true time
+	down  bool
+	ran   int8             // the arbiter's monotonic time, up to a window
+	ticks [window + 1]tick // this one first
+	token token
+}
+
+// clientSkews lists how far ahead of the true time a fresh token can be. One
+// that is behind may come from a right clock, and have been delayed.
+func clientSkews() []int8 {
+	if variant == "" || is("noCatchUp") || is("trustWallClock") || is("unaged") || is("unagedWithinTwoWindows") {
+		return []int8{0, -1}
+	}
+	return []int8{0, -1, -wild, wild}
+}
+
+// accept notes a fresh token, unless it is expired or from the far future.
+func (s *horizon) accept(skew int8) bool {
+	t := &s.ticks[0]
+	t.tried = t.tried || skew == 0 && is("rightClientsOnlyTry")
+	if -skew > s.lag || skew > s.skew {
+		return false
+	}
+	if !t.any {
+		t.any, t.oldest, t.newest = true, skew, skew
+	}
+	t.oldest, t.prompt = min(t.oldest, skew), t.prompt || skew == 0
+	if t.newest = max(t.newest, skew); !is("newestToken") {
+		t.newest = 0
+	}
+	return true
+}
+
+// pass lets one unit of time go by. It reports false at the model's bound.
+func (s *horizon) pass() bool {
+	if s.token.born {
+		s.token.age = min(s.token.age+1, maxLag+1)
+	}
+	switch {
+	case s.down:
+		s.lag++
+		return s.lag <= maxLag
+	case is("followsWallClockBack"):
+		s.lag = max(window-s.skew, s.lag)
+	case window-s.skew > s.lag: // it never passes the wall clock less the window
+		s.lag++
+	}
+	s.ran = min(s.ran+1, window)
+	copy(s.ticks[1:], s.ticks[:window])
+	s.ticks[0] = tick{}
+	return s.lag <= maxLag
+}
+
+// witness returns what the window's tokens say that the time is at least.
+// Each has aged by the monotonic time since it was accepted, and so keeps its
+// distance from the true time. Unaged, it falls behind.
+func (s *horizon) witness() (skew int8, ok bool) {
+	for ago, t := range s.ticks {
+		says := t.oldest
+		if is("unaged") || is("unagedWithinTwoWindows") {
+			says -= int8(ago)
+		}
+		switch {
+		case !t.any:
+		case is("newestToken") && (!ok || t.newest > skew):
+			skew, ok = t.newest, true
+		case !is("newestToken") && (!ok || says < skew):
+			skew, ok = says, true
+		}
+	}
+	return skew, ok
+}
+
+// assumed is what the catch-up needs of the world: in a full window, the
+// arbiter's clock and all the tokens that it accepts are not ahead together.
+func (s *horizon) assumed() bool {
+	for _, t := range s.ticks {
+		if t.any && t.oldest <= 0 || t.tried {
+			return true
+		}
+	}
+	return s.skew <= 0 || s.ran < window || is("allClientsWild")
+}
+
+// catchUp is the jump that makes up for time in which no arbiter ran.
+func (s *horizon) catchUp() {
+	skew, ok := s.witness()
+	switch {
+	case is("trustWallClock"):
+		s.lag = min(s.lag, window-s.skew)
+	case is("noCatchUp") || !ok || !s.assumed() || s.ran < window && !is("partOfAWindow"):
+	case is("trustTokens"):
+		s.lag = min(s.lag, window-skew)
+	default:
+		s.lag = min(s.lag, window-min(s.skew, skew))
+	}
+}
+
+func horizonNext(s horizon, emit step[horizon]) {
+	// Time passes fairly only with traffic, so that a busy shard must catch up too.
+	if n := s; n.pass() {
+		emit("tick", 0, !s.down && s.ticks[0].prompt, n, "")
+	}
+	for _, skew := range []int8{0, -wild, wild} {
+		n := s
+		n.skew = skew
+		emit("setWallClock", int(skew), skew == 0, n, "")
+	}
+	if n := s; s.down {
+		n.down = false
+		emit("start", 0, true, n, "")
+		return
+	}
+	n := s
+	n.down, n.ran, n.ticks = true, 0, [window + 1]tick{}
+	emit("stop", 0, false, n, "")
+
+	n = s
+	n.catchUp()
+	emit("catchUp", 0, true, n, "")
+
+	for _, skew := range clientSkews() {
+		n = s
+		n.accept(skew)
+		emit("otherToken", int(skew), skew == 0, n, "")
+		if n = s; !s.token.born {
+			n.token = token{born: true, right: skew == 0, age: -skew}
+			emit("makeToken", int(skew), false, n, "")
+		}
+	}
+	if s.token.born {
+		s.followToken(emit)
+	}
+}
+
+func (s horizon) followToken(emit step[horizon]) {
+	n, t, v := s, s.token, ""
+	below := t.age > s.lag
+	switch {
+	case t.recorded:
+		if below {
+			n.token.recorded = false
+			emit("dropRecord", 0, true, n, "")
+		}
+		return
+	case below && t.right && t.age < window:
+		v = "a young token expired"
+	case n.accept(-t.age):
+		if t.executed {
+			v = "executed twice"
+		}
+		n.token.recorded, n.token.executed = true, true
+	}
+	emit("request", 0, false, n, v)
+}
+
+func horizonClean(s horizon) bool {
+	if is("unagedWithinTwoWindows") {
+		return s.lag <= 2*window
+	}
+	return s.lag <= window
+}

@@ -1,0 +1,74 @@
+// The explorer has one goroutine, and the race detector would only slow it
+// tenfold. `make test` runs these through `make model`.
+
+//go:build !race
+
+package model
+
+import (
+	"strings"
+	"testing"
+)
+
+// A model that passes must also have as many states as it had when it was last
+// read, because one that has lost its steps passes too.
+var cases = []struct {
+	model, variant, violation string
+	states                    int
+}{
+	{"core", "", "", 759676},
+	{"core", "epochOnlyCommit", "protected layer condemned", 0},
+	{"core", "expireByWindow", "executed twice", 0},
+	{"core", "sealBeforeLookup", "one token, two results", 0},
+	{"core", "noRecheck", "protected layer condemned", 0},
+	{"core", "uncondemn", "protected bytes missing", 0},
+	{"core", "parentEarly", "not leaves-first", 0},
+	{"core", "noHorizon", "executed twice", 0},
+	{"core", "refusalsUnrecorded", "one token, two results", 0},
+	{"core", "sealBlind", "protected bytes missing", 0},
+	{"core", "sealUnchecked", "protected bytes missing", 0},
+	{"core", "adoptOutsideArbiter", "protected bytes missing", 0},
+	{"core", "strayCountsAsChild", "not leaves-first", 0},
+	{"core", "noReconciler", "leak", 0},
+	{"core", "fenceDoesNotRefuse", "leak", 0},
+	{"link", "", "", 253876},
+	{"link", "forwardExpiresAlone", "one token, two results", 0},
+	{"link", "releaseWithoutTombstone", "leak", 0},
+	{"link", "linkRecordExpiresByWindow", "leak", 0},
+	{"link", "liveBlind", "foreign parent condemned under a child", 0},
+	{"link", "childOnPending", "foreign parent condemned under a child", 0},
+	{"link", "linkIdentityReused", "foreign parent condemned under a child", 0},
+	{"link", "linkIgnoresCondemnedChild", "foreign parent condemned under a child", 0},
+	{"link", "deadLinkRefuses", "layer_condemned for a healthy parent", 0},
+	{"link", "linkHolderFenceable", "foreign parent condemned under a child", 0},
+	{"join", "", "", 38},
+	{"join", "copyThenList", "grant after FenceHost replied", 0},
+	{"join", "replyOnRecord", "grant after FenceHost replied", 0},
+	{"join", "homeRecomputed", "executed twice", 0},
+	{"horizon", "", "", 79872},
+	{"horizon", "someClientsWild", "", 357165},
+	{"horizon", "unagedWithinTwoWindows", "", 79872},
+	{"horizon", "unaged", "leak", 0},
+	{"horizon", "noCatchUp", "leak", 0},
+	{"horizon", "trustWallClock", "a young token expired", 0},
+	{"horizon", "trustTokens", "a young token expired", 0},
+	{"horizon", "newestToken", "a young token expired", 0},
+	{"horizon", "partOfAWindow", "a young token expired", 0},
+	{"horizon", "allClientsWild", "a young token expired", 0},
+	{"horizon", "rightClientsOnlyTry", "a young token expired", 0},
+	{"horizon", "followsWallClockBack", "executed twice", 0},
+}
+
+func TestModels(t *testing.T) {
+	for _, c := range cases {
+		t.Run(strings.TrimSuffix(c.model+"/"+c.variant, "/"), func(t *testing.T) {
+			got := Check(c.model, c.variant)
+			t.Logf("%d states. %s %s", got.States, got.Violation, got.Trace)
+			if got.Violation != c.violation {
+				t.Errorf("found %q, want %q", got.Violation, c.violation)
+			} else if c.violation == "" && got.States != c.states {
+				t.Errorf("explored %d states, want %d", got.States, c.states)
+			}
+		})
+	}
+}
