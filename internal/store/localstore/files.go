@@ -208,11 +208,16 @@ func (f *files) open(key string) (object, error) {
 		file.Close()
 		return object{}, err
 	}
-	sum := make([]byte, sha256.Size)
-	if n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum); err == nil && n == len(sum) {
-		o.sum = sum
-	}
+	o.sum = readSum(file)
 	return o, nil
+}
+
+func readSum(file *os.File) []byte {
+	sum := make([]byte, sha256.Size)
+	if n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum); err != nil || n != len(sum) {
+		return nil
+	}
+	return sum
 }
 
 // remove succeeds if the key has no object afterwards.
