@@ -131,6 +131,18 @@ func ShardOf(id string) (Shard, bool) {
 	return Shard(n), err == nil && n < MaxShards
 }
 
+// Check returns the shard of a well-formed ID of any kind.
+func Check(id string) (Shard, error) {
+	kind, size := byte('l'), shortBody
+	if id != "" && strings.IndexByte("sph", id[0]) >= 0 {
+		if kind = id[0]; kind != 's' {
+			size = longBody
+		}
+	}
+	shard, _, err := parse(id, kind, "valid", size)
+	return shard, err
+}
+
 func check(kind byte, shard Shard, body []byte) uint16 {
 	return uint16(crc32.Update(uint32(kind)<<16|uint32(shard), castagnoli, body))
 }

@@ -18,10 +18,15 @@ func (l Layer) Spread() int {
 	return int(l.Serial * goldenRatio >> 59)
 }
 
+// ShardPrefix returns the start of the keys of one shard.
+func (r Repository) ShardPrefix(shard Shard) string {
+	return "layers/" + string(r) + "/" + strconv.Itoa(int(shard)) + "/"
+}
+
 // Prefix returns the start of the keys of one shard and spread. Under it,
 // keys sort by serial.
 func (r Repository) Prefix(shard Shard, spread int) string {
-	return "layers/" + string(r) + "/" + strconv.Itoa(int(shard)) + "/" + alphabet[spread:spread+1] + "/"
+	return r.ShardPrefix(shard) + alphabet[spread:spread+1] + "/"
 }
 
 // Key returns the key of the layer's object.

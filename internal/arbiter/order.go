@@ -1,0 +1,143 @@
+// Package arbiter puts a shard's decisions in one order, and commits them in
+// groups. Order is the logic, with no goroutine in it, so that a simulation
+// can step it. Loop runs an Order for concurrent callers.
+package arbiter
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Settings are what an arbiter needs besides its rows.
+type Settings struct {
+	Shard        ids.Shard
+	Clock        clock.Clock
+	TokenWindow  time.Duration
+	FullMarkOnly bool
+}
+
+// An Order is one epoch of a shard's arbiter. It is not safe for concurrent
+// use. Once a commit has failed it is finished: the commit may yet land, so
+// only a new epoch can say what the rows are (I1).
+type Order struct {
+	settings Settings
+	shard    engine.Shard
+	epoch    uint64
+	began    time.Duration
+
+	rows         overlay
+	state, saved catalog.State
+	open         *Group
+	failed       error
+}
+
+// A Group is the decisions that one commit carries.
+type Group struct {
+	seq     uint64
+	keys    []string
+	answers []func(error)
+	wait    func() error
+}
+
+// Begin takes a new epoch, which shuts out every earlier arbiter, and only
+// then reads the shard's state.
+func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, error) {
+	epoch, err := shard.Begin(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("taking an epoch: %w", err)
+	}
+	state, err := catalog.Load(shard, settings.Clock.Wall().UnixMilli())
+	if err != nil {
+		return nil, err
+	}
+	return &Order{
+		settings: settings, shard: shard, epoch: epoch, began: settings.Clock.Monotonic(),
+		rows: overlay{committed: shard}, state: state, open: &Group{},
+	}, nil
+}
+
+// Decide runs a decision after all earlier ones. It calls answer with nil only
+// when the decision's group is committed, even if it wrote nothing: that
+// commit is the proof that what it read was current (I2).
+func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
+	if o.failed != nil {
+		answer(o.failed)
+		return
+	}
+	before := o.state
+	tx := catalog.NewTx(&o.rows, &o.state, catalog.Env{
+		Shard:        o.settings.Shard,
+		Now:          o.settings.Clock.Wall().UnixMilli(),
+		Uptime:       (o.settings.Clock.Monotonic() - o.began).Milliseconds(),
+		Window:       o.settings.TokenWindow.Milliseconds(),
+		FullMarkOnly: o.settings.FullMarkOnly,
+	})
+	if decide(tx); tx.Err() != nil {
+		o.rows.rollBack()
+		o.state = before
+		answer(tx.Err())
+		return
+	}
+	o.open.keys = o.rows.keep(o.open.keys)
+	o.open.answers = append(o.open.answers, answer)
+}
+
+// Open returns how many decisions and writes are waiting for Cut.
+func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), len(o.open.keys) }
+
+// Cut starts to commit the decisions so far. Later ones go in the next group.
+func (o *Order) Cut() *Group {
+	g := o.open
+	var batch engine.Batch
+	o.rows.cut(g.keys, &batch)
+	if o.state != o.saved {
+		o.state.Save(&batch)
+		o.saved = o.state
+	}
+	g.wait = o.shard.Commit(engine.Guard{Epoch: o.epoch, Seq: g.seq}, &batch)
+	o.open = &Group{seq: g.seq + 1}
+	return g
+}
+
+// Wait waits for the group's commit. It may be called from any goroutine, once.
+func (g *Group) Wait() error { return g.wait() }
+
+// Settle answers a group's decisions, given what Wait returned. Groups must
+// be settled in the order of their cuts.
+func (o *Order) Settle(g *Group, err error) {
+	if err != nil {
+		o.Abandon(fmt.Errorf("%w after a commit failed: %v", ErrEnded, err))
+	}
+	if o.failed == nil {
+		o.rows.forget(g.keys, g.seq)
+	}
+	g.answer(o.failed)
+}
+
+// Abandon ends the epoch, and fails the decisions that were never cut.
+func (o *Order) Abandon(err error) {
+	if o.failed == nil {
+		o.failed = err
+		o.open.answer(err)
+	}
+}
+
+// Err returns why the epoch has ended, or nil.
+func (o *Order) Err() error { return o.failed }
+
+func (g *Group) answer(err error) {
+	for _, answer := range g.answers {
+		answer(err)
+	}
+	g.answers = nil
+}
+
+// Committed returns a view that needs no turn in the order, and proves
+// nothing to be current. It may be called from any goroutine.
+func (o *Order) Committed() catalog.Committed { return catalog.NewCommitted(o.settings.Shard, o.shard) }

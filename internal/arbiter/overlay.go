@@ -1,0 +1,123 @@
+package arbiter
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+// A write is a change that has been decided, and is not known to be committed.
+type write struct {
+	value   []byte
+	deleted bool
+	seq     uint64 // of its group
+}
+
+// An undo restores one key if its decision fails half way.
+type undo struct {
+	key    string
+	before write
+	had    bool
+}
+
+// An overlay shows the engine's rows with the uncommitted writes on top, so
+// that a decision can follow from the last without waiting for its commit.
+type overlay struct {
+	committed engine.Reader
+	writes    btree.Map[string, write]
+	seq       uint64
+	undos     []undo // of the decision under way
+}
+
+func (o *overlay) Get(key []byte) ([]byte, bool, error) {
+	if w, found := o.writes.Get(string(key)); found {
+		return w.value, !w.deleted, nil
+	}
+	return o.committed.Get(key)
+}
+
+func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if string(from) >= string(to) {
+		return nil
+	}
+	it := o.writes.Iter()
+	valid, going := it.Seek(string(from)), true
+	// next visits the write under the iterator, and moves on.
+	next := func() {
+		if w := it.Value(); !w.deleted {
+			going = visit([]byte(it.Key()), w.value)
+		}
+		valid = it.Next()
+	}
+	err := o.committed.Scan(from, to, func(key, value []byte) bool {
+		for going && valid && it.Key() < string(key) {
+			next()
+		}
+		switch {
+		case !going:
+		case valid && it.Key() == string(key):
+			next()
+		default:
+			going = visit(key, value)
+		}
+		return going
+	})
+	for err == nil && going && valid && it.Key() < string(to) {
+		next()
+	}
+	return err
+}
+
+func (o *overlay) Put(key, value []byte) { o.set(string(key), write{value: value, seq: o.seq}) }
+func (o *overlay) Delete(key []byte)     { o.set(string(key), write{deleted: true, seq: o.seq}) }
+
+func (o *overlay) set(key string, w write) {
+	before, had := o.writes.Set(key, w)
+	o.undos = append(o.undos, undo{key, before, had})
+}
+
+// keep ends a decision, and appends to keys those that are new to its group.
+func (o *overlay) keep(keys []string) []string {
+	for _, u := range o.undos {
+		if !u.had || u.before.seq != o.seq {
+			keys = append(keys, u.key)
+		}
+	}
+	o.undos = o.undos[:0]
+	return keys
+}
+
+// rollBack ends a decision as if it had never started.
+func (o *overlay) rollBack() {
+	for i := len(o.undos) - 1; i >= 0; i-- {
+		if u := o.undos[i]; u.had {
+			o.writes.Set(u.key, u.before)
+		} else {
+			o.writes.Delete(u.key)
+		}
+	}
+	o.undos = o.undos[:0]
+}
+
+// cut adds the last write to each of the open group's keys to a batch, and
+// opens the next group.
+func (o *overlay) cut(keys []string, batch *engine.Batch) {
+	for _, key := range keys {
+		if w, _ := o.writes.Get(key); w.deleted {
+			batch.Add(engine.Delete, []byte(key), nil)
+		} else {
+			batch.Add(engine.Put, []byte(key), w.value)
+		}
+	}
+	o.seq++
+}
+
+// forget drops the writes of a committed group, unless a later one has
+// written the same key.
+func (o *overlay) forget(keys []string, seq uint64) {
+	for _, key := range keys {
+		if w, _ := o.writes.Delete(key); w.seq != seq {
+			o.writes.Set(key, w)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// AuditPage checks up to limit rows of any table, starting after a key, or at
+// the first if it is nil. It returns the keys of the rows that disagree with
+// others, and the last key seen, or nil at the end. On a live shard a
+// disagreement may be an accident of timing, so Audit must confirm it in a Tx.
+func (v *View) AuditPage(after []byte, limit int) (suspects [][]byte, last []byte) {
+	const firstKey, endKey = " ", "\x7f"
+	from := key(firstKey)
+	if after != nil {
+		from = append(key(nil), after...).tag(0)
+	}
+	var keys, values [][]byte
+	v.scan(from, key(endKey), limit, func(k key, data []byte) {
+		keys, values = append(keys, append([]byte(nil), k...)), append(values, append([]byte(nil), data...))
+	})
+	for i, k := range keys {
+		if v.audit(k, values[i]) != "" {
+			suspects = append(suspects, k)
+		}
+	}
+	if len(keys) == limit {
+		last = keys[limit-1]
+	}
+	return suspects, last
+}
+
+// Audit says what is wrong with one row, or returns "".
+func (v *View) Audit(k []byte) string {
+	if data, found := v.raw(k); found {
+		if problem := v.audit(k, data); problem != "" {
+			return fmt.Sprintf("shard %d, row %c %x: %s", v.shard, k[0], k[1:], problem)
+		}
+	}
+	return ""
+}
+
+func (v *View) audit(k key, data []byte) string {
+	switch k[0] {
+	case tableLayer:
+		l := Layer{ID: v.layerID(k.lastSerial())}
+		if !decode(data, &l) {
+			return "the layer is damaged"
+		}
+		return v.auditLayer(l)
+	case tableSnapshot:
+		s := Snapshot{ID: ids.Snapshot{Shard: v.shard, Serial: k.lastSerial()}}
+		if !decode(data, &s) {
+			return "the snapshot is damaged"
+		}
+		return v.auditSnapshot(s)
+	case tableHold:
+		h := Hold{ID: ids.Hold{Shard: v.shard, Holder: k.holderAt(1), Serial: k.lastSerial()}}
+		if !decode(data, &h) {
+			return "the hold is damaged"
+		}
+		return v.auditHold(h)
+	case tableKeeper:
+		return v.auditKeeper(k)
+	}
+	return ""
+}
+
+func (v *View) auditLayer(l Layer) string {
+	if l.keeps == 0 || l.stray || l.State == Deleted {
+		return ""
+	}
+	parent, found := v.row(l.keeps)
+	switch {
+	case !found || !parent.State.usable():
+		return fmt.Sprintf("the parent of %v went before it", l.ID)
+	case !v.has(childKey(l.keeps, l.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its parent", l.ID)
+	case (l.State == Sealed || parent.isLink) && parent.State != Sealed:
+		return fmt.Sprintf("%v is under an open layer or a pending link", l.ID)
+	case l.depth != parent.depth+1:
+		return fmt.Sprintf("%v has the wrong depth", l.ID)
+	}
+	return ""
+}
+
+func (v *View) auditSnapshot(s Snapshot) string {
+	if s.Deleted {
+		return ""
+	}
+	switch head, err := v.Layer(s.Head); {
+	case err != nil || head.State != Sealed:
+		return fmt.Sprintf("the head of %v is not sealed", s.ID)
+	case !v.has(headKey(s.Head.Serial, s.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its head", s.ID)
+	case !v.has(namespaceKey(s.Namespace, s.ID.Serial)):
+		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
+	}
+	return ""
+}
+
+func (v *View) auditHold(h Hold) string {
+	switch _, err := v.usable(h.Layer); {
+	case err != nil:
+		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Layer)
+	case !v.has(heldKey(h.Layer.Serial, h.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its layer", h.ID)
+	case !v.has(tokenKey(h.Token)):
+		return fmt.Sprintf("the token of %v is forgotten", h.ID)
+	}
+	return ""
+}
+
+// auditKeeper finds references that would keep a layer for ever.
+func (v *View) auditKeeper(k key) string {
+	layer, by := k.serialAt(1), k.lastSerial()
+	if string(k) == string(headKey(layer, by)) {
+		if s, err := v.Snapshot(ids.Snapshot{Shard: v.shard, Serial: by}); err == nil && s.Head.Serial == layer {
+			return ""
+		}
+	} else if child, found := v.row(by); found && child.keeps == layer && child.State != Deleted && !child.stray {
+		return ""
+	}
+	return fmt.Sprintf("%v is kept by a snapshot or child that is gone", v.layerID(layer))
+}

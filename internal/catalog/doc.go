@@ -1,0 +1,69 @@
+// Package catalog has the rules of the protocol, and the keys that they are
+// stored under. It does no I/O of its own, reads no clock and starts no
+// goroutine: the arbiter runs each rule as a method of Tx, in one order.
+//
+//	open ──seal──▶ sealed ──condemn──▶ condemned ──confirm──▶ deleted ──▶ forgotten
+//	  └───────────condemn────────────────▲
+//
+// A layer has three kinds of reference: a published head, a hold, and a child
+// that is not yet deleted. A child keeps its parent, so protecting one layer
+// protects its chain, and every decision looks at one layer.
+//
+// Read grant.go and collect.go first, then token.go, link.go and holder.go.
+// keys.go draws the schema. Comments cite the invariants of ARCHITECTURE.md
+// as I1 to I10.
+package catalog
+
+import "errors"
+
+// MaxDepth is the most layers that a chain can have.
+const MaxDepth = 60
+
+// A Refusal is a final answer to a request. The values are stored.
+type Refusal uint8
+
+// The refusals mean what the API's reasons of the same names mean.
+const (
+	TokenMismatch Refusal = iota + 1
+	TokenExpired
+	LayerCondemned
+	LayerNotSealed
+	ChainTooDeep
+	HolderFenced
+	UnknownHolder
+	UnknownLayer
+	UnknownSnapshot
+	SnapshotDeleted
+)
+
+func (r Refusal) Error() string {
+	switch r {
+	case TokenMismatch:
+		return "this token was used for a different request; make a new token for each request"
+	case TokenExpired:
+		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
+	case LayerCondemned:
+		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
+	case LayerNotSealed:
+		return "the bytes of the layer or of an ancestor are missing, wrong or not yet verified; upload what was declared, seal it, and use a new token"
+	case ChainTooDeep:
+		return "a chain has at most 60 layers; start a new chain"
+	case HolderFenced:
+		return "this holder was fenced; register the host again with a new boot_id"
+	case UnknownHolder:
+		return "this repository never issued that holder; call RegisterHost"
+	case UnknownLayer:
+		return "no such layer; it never existed here, or was deleted long ago"
+	case UnknownSnapshot:
+		return "no such snapshot; it never existed here, or was deleted long ago"
+	case SnapshotDeleted:
+		return "the snapshot was deleted"
+	}
+	return "refused"
+}
+
+// These errors decide nothing, and the request may be sent again.
+var (
+	ErrFutureToken = errors.New("the token is from the future; check the clocks of the caller and the nodes")
+	ErrUnchecked   = errors.New("the store has not said whether the layer's bytes are there")
+)

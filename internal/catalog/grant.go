@@ -1,0 +1,249 @@
+package catalog
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// admit refuses a holder that was never issued, or is fenced (I9).
+func (tx *Tx) admit(holder ids.Holder) error {
+	if !tx.Issued(holder) {
+		return UnknownHolder
+	}
+	if tx.has(in(tableFenced).holder(holder.Number)) {
+		return HolderFenced
+	}
+	return nil
+}
+
+// A Pin asks for a hold on a snapshot's head or, if Snapshot is zero, on Layer.
+type Pin struct {
+	Request
+	Snapshot ids.Snapshot
+	Layer    ids.Layer
+}
+
+// Pin grants a hold on a sealed layer.
+func (tx *Tx) Pin(req Pin) (Hold, error) {
+	rec, err := tx.once(req.Request, func() (record, error) {
+		if err := tx.admit(req.Holder); err != nil {
+			return record{}, err
+		}
+		if req.Snapshot.Serial == 0 {
+			return tx.holdSealed(req.Request, req.Layer)
+		}
+		snapshot, err := tx.Snapshot(req.Snapshot)
+		if err != nil {
+			return record{}, err
+		}
+		return tx.holdSealed(req.Request, snapshot.Head)
+	})
+	return tx.holdOf(req.Token, rec, err)
+}
+
+func (tx *Tx) holdSealed(req Request, id ids.Layer) (record, error) {
+	if _, err := tx.sealed(id); err != nil {
+		return record{}, err
+	}
+	return tx.hold(req, id), nil
+}
+
+func (tx *Tx) hold(req Request, layer ids.Layer) record {
+	id := ids.Hold{Shard: tx.shard, Holder: req.Holder.Number, Serial: tx.newSerial()}
+	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token})
+	tx.mark(heldKey(layer.Serial, id.Serial))
+	tx.State.Counts.Holds++
+	return record{outcome: held, serial: id.Serial, holder: id.Holder, layer: layer.Serial}
+}
+
+// holdOf returns the hold that a record made, as it is today.
+func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
+	if err != nil {
+		return Hold{}, err
+	}
+	return Hold{
+		ID:       ids.Hold{Shard: tx.shard, Holder: rec.holder, Serial: rec.serial},
+		Layer:    tx.layerID(rec.layer),
+		Token:    token,
+		Released: !tx.lives(rec),
+	}, nil
+}
+
+// Release ends a hold, if it is there. It cannot end a link's hold.
+func (tx *Tx) Release(id ids.Hold) {
+	if id.Holder != linkHolder {
+		tx.release(id)
+	}
+}
+
+func (tx *Tx) release(id ids.Hold) {
+	h := Hold{ID: id}
+	if !tx.get(holdKey(id), &h) {
+		return
+	}
+	tx.remove(holdKey(id))
+	tx.remove(heldKey(h.Layer.Serial, id.Serial))
+	tx.State.Counts.Holds--
+	tx.retire(h.Token)
+	tx.dropped(h.Layer.Serial)
+}
+
+// An Add asks to stack open layers on Parent, or to start a chain if it is zero.
+type Add struct {
+	Request
+	Parent ids.Layer
+	Specs  []Spec
+}
+
+// Added is the answer to an Add: the layers and their hold or, if Forwarded,
+// the shard that must be asked instead.
+type Added struct {
+	Hold   Hold
+	Layers []Layer
+
+	Forwarded bool
+	To        ids.Shard
+}
+
+// Add commits rows and a hold, before any byte is uploaded (I4). It runs on
+// the shard of the parent, or on the holder's home shard for a root.
+func (tx *Tx) Add(req Add) (Added, error) {
+	rec, err := tx.once(req.Request, func() (record, error) {
+		if err := tx.admit(req.Holder); err != nil {
+			return record{}, err
+		}
+		var parent Layer
+		if req.Parent.Serial != 0 {
+			var err error
+			if parent, err = tx.usable(req.Parent); err != nil {
+				return record{}, err
+			}
+		}
+		if int(parent.depth)+len(req.Specs) > MaxDepth {
+			return record{}, ChainTooDeep
+		}
+		if to := tx.place(req.Token, parent); to != tx.shard {
+			return record{outcome: forwarded, shard: to}, nil
+		}
+		return tx.stack(req, parent), nil
+	})
+	if err == nil && rec.outcome == forwarded {
+		return Added{Forwarded: true, To: rec.shard}, nil
+	}
+	return tx.addedOf(req, rec, err)
+}
+
+// stack gives the new layers consecutive serials, so a record need only name the last.
+func (tx *Tx) stack(req Add, top Layer) record {
+	for _, spec := range req.Specs {
+		top = tx.addChild(top, Layer{State: Open, Spec: spec})
+	}
+	return tx.hold(req.Request, top.ID)
+}
+
+// addChild stores l under a parent, which is a layer, a link or zero.
+func (tx *Tx) addChild(parent, l Layer) Layer {
+	l.ID = tx.layerID(tx.newSerial())
+	l.Parent, l.keeps, l.depth = parent.ID, parent.ID.Serial, parent.depth+1
+	if parent.isLink {
+		l.Parent = parent.Parent
+	}
+	if l.keeps != 0 {
+		tx.mark(childKey(l.keeps, l.ID.Serial))
+	}
+	tx.putLayer(l)
+	tx.State.Counts.Layers++
+	tx.State.Counts.Bytes += l.Spec.Size
+	return l
+}
+
+// addedOf returns the layers that a record made, in today's states.
+func (tx *Tx) addedOf(req Add, rec record, err error) (Added, error) {
+	hold, err := tx.holdOf(req.Token, rec, err)
+	if err != nil {
+		return Added{}, err
+	}
+	layers, parent := make([]Layer, len(req.Specs)), req.Parent
+	for i, spec := range req.Specs {
+		id := tx.layerID(rec.layer - uint64(len(layers)-1-i))
+		layers[i] = Layer{ID: id, Parent: parent, Spec: spec, State: Deleted}
+		if l, found := tx.row(id.Serial); found {
+			layers[i].State = l.State
+		}
+		parent = id
+	}
+	return Added{Hold: hold, Layers: layers}, nil
+}
+
+// Verdicts say, for each layer that the store has answered about, whether its
+// object was there as declared. The store is asked outside the arbiter.
+type Verdicts map[ids.Layer]bool
+
+// Seal seals a layer and its open ancestors. It looks at the rows again,
+// because a layer may have been condemned since the store was asked (I3).
+func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
+	if _, err := tx.usable(head); err != nil {
+		return err
+	}
+	for _, l := range tx.Unsealed(head) {
+		intact, known := verdicts[l.ID]
+		if !known {
+			return ErrUnchecked
+		}
+		if !intact {
+			return LayerNotSealed
+		}
+		l.State = Sealed
+		tx.putLayer(l)
+	}
+	return nil
+}
+
+// A Publish asks for a snapshot of Head.
+type Publish struct {
+	Request
+	Head      ids.Layer
+	Namespace string
+	Labels    []Label
+}
+
+// Publish seals the head if need be, and makes it a snapshot.
+func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
+	s := Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, token: req.Token}
+	rec, err := tx.once(req.Request, func() (record, error) {
+		if err := tx.admit(req.Holder); err != nil {
+			return record{}, err
+		}
+		if err := tx.Seal(req.Head, verdicts); err != nil {
+			return record{}, err
+		}
+		return tx.publish(s, tx.newSerial()), nil
+	})
+	if err != nil {
+		return Snapshot{}, err
+	}
+	s.ID, s.Deleted = ids.Snapshot{Shard: tx.shard, Serial: rec.serial}, !tx.lives(rec)
+	return s, nil
+}
+
+func (tx *Tx) publish(s Snapshot, serial uint64) record {
+	s.ID = ids.Snapshot{Shard: tx.shard, Serial: serial}
+	tx.put(snapshotKey(serial), &s)
+	tx.mark(headKey(s.Head.Serial, serial))
+	tx.mark(namespaceKey(s.Namespace, serial))
+	tx.State.Counts.Snapshots++
+	return record{outcome: published, serial: serial}
+}
+
+// DeleteSnapshot drops a head, if it is there. Holds on its chain stay.
+func (tx *Tx) DeleteSnapshot(id ids.Snapshot) {
+	s, err := tx.Snapshot(id)
+	if err != nil {
+		return
+	}
+	s.Deleted, s.Labels = true, nil
+	tx.put(snapshotKey(id.Serial), &s)
+	tx.remove(headKey(s.Head.Serial, id.Serial))
+	tx.remove(namespaceKey(s.Namespace, id.Serial))
+	tx.State.Counts.Snapshots--
+	tx.retire(s.token)
+	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
+	tx.dropped(s.Head.Serial)
+}

@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"errors"
+	"math"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Found makes shard 0 of a new repository ready.
+func (tx *Tx) Found(secret string, shards int) {
+	if !tx.State.Ready {
+		tx.Join(secret, shards, tx.env.Now-tx.env.Window)
+	}
+}
+
+// ListShard puts a new shard on shard 0's list. From then on, every fence is
+// driven to it; it copies the earlier ones before it joins (I9).
+func (tx *Tx) ListShard(shard ids.Shard) { tx.LearnShards(int(shard) + 1) }
+
+// LearnShards notes that the list has at least n shards.
+func (tx *Tx) LearnShards(n int) { tx.State.Shards = max(tx.State.Shards, n) }
+
+// Join lets a shard grant.
+func (tx *Tx) Join(secret string, shards int, horizon int64) {
+	s := tx.State
+	s.Ready, s.Secret, s.Horizon = true, secret, max(s.Horizon, horizon)
+	s.pace = pace{firstHorizon: s.Horizon, advancedAt: tx.env.Uptime, watchedFrom: tx.env.Uptime}
+	tx.LearnShards(shards)
+}
+
+func (tx *Tx) holderID(home ids.Shard, number uint32) ids.Holder {
+	return ids.SignHolder([]byte(tx.State.Secret), home, number)
+}
+
+// Issued reports whether this repository issued a holder's ID.
+func (tx *Tx) Issued(holder ids.Holder) bool { return holder.SignedBy([]byte(tx.State.Secret)) }
+
+// Register returns the holder for one boot of a host. It runs on shard 0.
+func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
+	boot := in(tableBoot).text(host).text(bootID)
+	var known pointer
+	if tx.get(boot, &known) {
+		return tx.holder(uint32(known.to)).ID, nil
+	}
+	if tx.State.lastHolder == math.MaxUint32 {
+		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
+	}
+	tx.State.lastHolder++
+	number := tx.State.lastHolder
+	// The home is part of the ID, so it stays when shards are added.
+	id := tx.holderID(ids.Shard(number%uint32(tx.State.Shards)), number)
+	tx.put(in(tableHolder).holder(number), &Holder{ID: id, Host: host, BootID: bootID})
+	tx.put(boot, &pointer{uint64(number)})
+	return id, nil
+}
+
+// holder reads a holder that is known to exist.
+func (tx *Tx) holder(number uint32) Holder {
+	var h Holder
+	if k := in(tableHolder).holder(number); !tx.get(k, &h) {
+		tx.damaged(k)
+	}
+	h.ID = tx.holderID(h.ID.Home, number)
+	return h
+}
+
+// Holders lists the holders of one host, or of all if host is empty, ordered
+// by host and boot ID. It starts after the holder with that ID, unless it is zero.
+func (tx *Tx) Holders(host string, after ids.Holder, limit int) ([]Holder, error) {
+	from := in(tableBoot)
+	if host != "" {
+		from = from.text(host)
+	}
+	to := from.end()
+	if after != (ids.Holder{}) {
+		if !tx.Issued(after) {
+			return nil, UnknownHolder
+		}
+		last := tx.holder(after.Number)
+		if host != "" && last.Host != host {
+			return nil, UnknownHolder
+		}
+		from = in(tableBoot).text(last.Host).text(last.BootID).tag(0)
+	}
+	var numbers []uint32
+	tx.scan(from, to, limit, func(k key, data []byte) {
+		var p pointer
+		tx.decode(k, data, &p)
+		numbers = append(numbers, uint32(p.to))
+	})
+	holders := make([]Holder, len(numbers))
+	for i, number := range numbers {
+		holders[i] = tx.holder(number)
+	}
+	return holders, nil
+}
+
+// Fence records a fence on shard 0. It reports whether the fence has yet to
+// be driven to every shard on the list.
+func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
+	if !tx.Issued(id) {
+		return false, UnknownHolder
+	}
+	if h := tx.holder(id.Number); !h.Fenced {
+		h.Fenced, h.fencedFor, h.fencedAt = true, reason, tx.env.Now
+		tx.put(in(tableHolder).holder(id.Number), &h)
+		tx.mark(in(tableDriving).holder(id.Number))
+		tx.Refuse(id.Number)
+	}
+	return tx.has(in(tableDriving).holder(id.Number)), nil
+}
+
+// FenceDriven notes that every shard refuses the holder.
+func (tx *Tx) FenceDriven(holder uint32) { tx.remove(in(tableDriving).holder(holder)) }
+
+// Refuse makes this shard refuse a holder for ever. Its holds go afterwards,
+// so none can be granted behind the back of Drain (I9).
+func (tx *Tx) Refuse(holder uint32) {
+	if k := in(tableFenced).holder(holder); holder != linkHolder && !tx.has(k) {
+		tx.mark(k)
+		tx.mark(in(tableDraining).holder(holder))
+	}
+}
+
+// Drain releases about limit holds of fenced holders, and reports whether
+// there may be more.
+func (tx *Tx) Drain(limit int) (more bool) {
+	for _, holder := range tx.holdersIn(tableDraining, 0, limit) {
+		holds := tx.Holds(holder, 0, limit)
+		for _, h := range holds {
+			tx.release(h.ID)
+		}
+		if len(holds) < limit {
+			tx.remove(in(tableDraining).holder(holder))
+		}
+		if limit -= 1 + len(holds); limit <= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Draining reports whether Drain has work.
+func (v *View) Draining() bool { return v.count(in(tableDraining), 1) > 0 }
+
+// Driving lists fences that may not have reached every shard.
+func (v *View) Driving(limit int) []uint32 { return v.holdersIn(tableDriving, 0, limit) }
+
+// Fenced lists the holders that this shard refuses.
+func (v *View) Fenced(after uint32, limit int) []uint32 {
+	return v.holdersIn(tableFenced, after, limit)
+}
+
+func (v *View) holdersIn(table byte, after uint32, limit int) []uint32 {
+	var holders []uint32
+	v.scan(in(table).holder(after).tag(0), in(table).end(), limit, func(k key, _ []byte) {
+		holders = append(holders, k.holderAt(1))
+	})
+	return holders
+}

@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The schema. A key is its table's letter and then its fields; numbers are
+// big-endian. Layers, links, snapshots, holds and places in queues all take
+// their serials from one counter, so most tables grow only at their end.
+//
+// Rows that live for seconds (holds, queues) have tables of their own, so
+// that their churn never makes the engine rewrite the big tables.
+const (
+	tableState = 'm' // → State
+
+	tableLayer    = 'l' // serial → Layer, which may be a link
+	tableSnapshot = 's' // serial → Snapshot
+	tableHold     = 'H' // holder, serial → Hold
+
+	// The references. A layer is garbage when it has no row in either.
+	tableKeeper = 'r' // layer, byHead or byChild, serial of the snapshot or child
+	tableHeld   = 'h' // layer, serial of the hold
+
+	tableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
+	tableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
+
+	tableToken     = 't' // token → record
+	tableUnsettled = 'w' // forwarded token below the horizon → shard
+	tableTombstone = 'x' // horizon at which to forget, serial → the rows to forget
+
+	tableProposed  = 'p' // place → queued
+	tableCondemned = 'd' // place → queued
+	tableDyingLink = 'e' // place → queued
+
+	tableFenced   = 'f' // holder
+	tableDraining = 'g' // fenced holder that may still have holds here
+
+	// Only on shard 0.
+	tableHolder  = 'o' // holder → Holder
+	tableBoot    = 'i' // host, 0, boot ID → holder
+	tableDriving = 'F' // fenced holder that some shard may not yet refuse
+)
+
+const (
+	byHead  = 0
+	byChild = 1
+)
+
+// A key is built by appending fields to a table.
+type key []byte
+
+func in(table byte) key { return append(make(key, 0, 24), table) }
+
+func (k key) serial(n uint64) key   { return binary.BigEndian.AppendUint64(k, n) }
+func (k key) holder(n uint32) key   { return binary.BigEndian.AppendUint32(k, n) }
+func (k key) tag(b byte) key        { return append(k, b) }
+func (k key) text(s string) key     { return append(append(k, s...), 0) }
+func (k key) token(t ids.Token) key { return append(k, t[:]...) }
+
+// end returns the first key after all that start with k.
+func (k key) end() key {
+	end := append(key(nil), k...)
+	for i := len(end) - 1; ; i-- {
+		if end[i]++; end[i] != 0 {
+			return end[:i+1]
+		}
+	}
+}
+
+// serialAt, lastSerial and holderAt read fields back. A key that is too
+// short, as only damage can make it, gives 0, which names nothing.
+func (k key) serialAt(i int) uint64 {
+	if i < 1 || len(k) < i+8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(k[i:])
+}
+
+func (k key) lastSerial() uint64 { return k.serialAt(len(k) - 8) }
+
+func (k key) holderAt(i int) uint32 {
+	if len(k) < i+4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(k[i:])
+}
+
+func (k key) tokenAt(i int) (t ids.Token) {
+	copy(t[:], k[i:])
+	return t
+}
+
+func layerKey(serial uint64) key    { return in(tableLayer).serial(serial) }
+func snapshotKey(serial uint64) key { return in(tableSnapshot).serial(serial) }
+func tokenKey(t ids.Token) key      { return in(tableToken).token(t) }
+func holdKey(h ids.Hold) key        { return in(tableHold).holder(h.Holder).serial(h.Serial) }
+
+func headKey(layer, snapshot uint64) key {
+	return in(tableKeeper).serial(layer).tag(byHead).serial(snapshot)
+}
+
+func childKey(layer, child uint64) key {
+	return in(tableKeeper).serial(layer).tag(byChild).serial(child)
+}
+
+func heldKey(layer, hold uint64) key { return in(tableHeld).serial(layer).serial(hold) }
+
+func namespaceKey(namespace string, snapshot uint64) key {
+	return in(tableNamespace).text(namespace).serial(snapshot)
+}
+
+func linkToKey(parent ids.Layer) key {
+	return key(binary.BigEndian.AppendUint16(in(tableLinkTo), uint16(parent.Shard))).serial(parent.Serial)
+}

@@ -1,0 +1,162 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// linkHolder owns the holds of other shards' links. No host gets its number,
+// so no public call or fence can touch them (I10).
+const linkHolder = 0
+
+// popular is how many children make a parent share the next ones out.
+const popular = 8
+
+// place chooses the shard for a new root, or for a new child. The choice is
+// recorded under the token, so it need not be repeatable.
+func (tx *Tx) place(token ids.Token, parent Layer) ids.Shard {
+	if tx.State.Shards < 2 {
+		return tx.shard
+	}
+	if parent.ID.Serial != 0 {
+		children := in(tableKeeper).serial(parent.ID.Serial).tag(byChild)
+		if parent.State != Sealed || tx.count(children, popular) < popular {
+			return tx.shard
+		}
+	}
+	return ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
+}
+
+// A LinkPin is the pin that a link makes on its parent's shard.
+type LinkPin struct {
+	Parent ids.Layer
+	Token  ids.Token
+}
+
+// A NeedLink error means that the request is undecided until the pin has been
+// made. The caller then tries again, with the answer.
+type NeedLink struct {
+	LinkPin
+}
+
+func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v is pending", n.Parent) }
+
+// A LinkAnswer is the final answer to a LinkPin. The zero value is no answer.
+type LinkAnswer struct {
+	Token      ids.Token
+	Chain      []Layer // if the hold is in force
+	ParentGone bool
+}
+
+// AddForwarded decides an Add that another shard has handed to this one.
+func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
+	rec, err := tx.once(req.Request, func() (record, error) {
+		if err := tx.admit(req.Holder); err != nil {
+			return record{}, err
+		}
+		parent, err := tx.attach(req.Token, req.Parent, answer)
+		if err != nil {
+			return record{}, err
+		}
+		return tx.stack(req, parent), nil
+	})
+	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {
+		if link, found := tx.linkTo(req.Parent); found && link.State == Open {
+			tx.propose(link.ID.Serial) // it may never get a child now
+		}
+	}
+	return tx.addedOf(req, rec, err)
+}
+
+func (v *View) linkTo(parent ids.Layer) (Layer, bool) {
+	var link pointer
+	if !v.get(linkToKey(parent), &link) {
+		return Layer{}, false
+	}
+	return v.row(link.to)
+}
+
+// attach returns the live link to a foreign parent, or zero for a root. The
+// caller must add a child in this same decision (I10).
+func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (Layer, error) {
+	if parent.Serial == 0 {
+		return Layer{}, nil
+	}
+	if answer.ParentGone {
+		return Layer{}, LayerCondemned
+	}
+	link, found := tx.linkTo(parent)
+	switch {
+	case !found:
+	case link.State == Sealed:
+		return link, nil
+	case link.token != answer.Token: // no answer yet, or one for a link that has died since
+		return Layer{}, NeedLink{LinkPin{parent, link.token}}
+	case len(answer.Chain) > 0:
+		link.State, link.above, link.depth = Sealed, answer.Chain, uint8(len(answer.Chain))
+		tx.putLayer(link)
+		return link, nil
+	default: // its token has expired there
+		tx.condemn(link)
+	}
+	return Layer{}, NeedLink{tx.newLink(request, parent)}
+}
+
+// newLink commits a link as pending, so that its pin can never be forgotten.
+func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
+	// The request's own time bounds what a wild clock can put in the token.
+	now := min(max(tx.env.Now, request.UnixMilli()), request.UnixMilli()+tx.env.Window)
+	serial := tx.newSerial()
+	link := Layer{
+		ID: tx.layerID(serial), Parent: parent, State: Open,
+		isLink: true, token: ids.TokenAt(now, tx.shard, serial), born: tx.State.Horizon,
+	}
+	tx.putLayer(link)
+	tx.put(linkToKey(parent), &pointer{serial})
+	tx.State.Counts.Links++
+	return LinkPin{parent, link.token}
+}
+
+// PinForLink grants the hold of another shard's link.
+func (tx *Tx) PinForLink(pin LinkPin) (Hold, error) {
+	req := Request{Token: pin.Token, Holder: ids.Holder{Number: linkHolder}}
+	rec, err := tx.once(req, func() (record, error) { return tx.holdSealed(req, pin.Parent) })
+	return tx.holdOf(pin.Token, rec, err)
+}
+
+// ReleaseLink ends the hold of another shard's link, which is dying.
+func (tx *Tx) ReleaseLink(id ids.Hold) {
+	if id.Holder == linkHolder {
+		tx.release(id)
+	}
+}
+
+// A DyingLink is a condemned link. Its "DELETE" is to repeat its pin until the
+// answer is final, and to release the hold if there is one. Releasing blindly
+// would let a late pin leak.
+type DyingLink struct {
+	LinkPin
+	queued
+}
+
+// DyingLinks reads the queue of dying links.
+func (c Committed) DyingLinks(span Span, limit int) []DyingLink {
+	var links []DyingLink
+	for _, q := range c.queue(tableDyingLink, span, limit) {
+		if l, found := c.row(q.serial); found && l.isLink && l.State == Condemned {
+			links = append(links, DyingLink{LinkPin{l.Parent, l.token}, q})
+		}
+	}
+	return links
+}
+
+// ConfirmLink forgets a dying link whose hold is known to be gone.
+func (tx *Tx) ConfirmLink(link DyingLink) {
+	if tx.dequeue(tableDyingLink, link.queued) {
+		tx.remove(layerKey(link.serial))
+		tx.State.Counts.Links--
+	}
+}

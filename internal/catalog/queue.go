@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"math"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Committed is a view with no uncommitted decision in it. It may be stale.
+// Only it can read the queues of things to destroy, and a Tx cannot become
+// one (I6).
+type Committed struct {
+	*View
+}
+
+// NewCommitted returns a view of what the engine has committed.
+func NewCommitted(id ids.Shard, shard engine.Shard) Committed { return Committed{NewView(id, shard)} }
+
+// A queued is an entry in a queue. Entries are keyed by their order of
+// arrival, so a reader that remembers its place never wades through the
+// deleted entries behind it.
+type queued struct {
+	place  uint64
+	serial uint64
+	since  int64
+}
+
+func (q *queued) fields(c *codec) {
+	number(c, &q.serial)
+	number(c, &q.since)
+}
+
+// Place returns where the entry is in its queue.
+func (q queued) Place() uint64 { return q.place }
+
+// A Span is the places after After, up to and including Through.
+type Span struct {
+	After, Through uint64
+}
+
+// From returns the span of all places after one.
+func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
+
+func (tx *Tx) enqueue(table byte, serial uint64) {
+	tx.put(in(table).serial(tx.newSerial()), &queued{serial: serial, since: tx.env.Now})
+}
+
+// dequeue reports whether the entry was still there.
+func (tx *Tx) dequeue(table byte, q queued) bool {
+	k := in(table).serial(q.place)
+	if !tx.has(k) {
+		return false
+	}
+	tx.remove(k)
+	return true
+}
+
+func (v *View) queue(table byte, span Span, limit int) []queued {
+	var entries []queued
+	v.scan(in(table).serial(span.After+1), in(table).serial(span.Through+1), limit, func(k key, data []byte) {
+		q := queued{place: k.lastSerial()}
+		v.decode(k, data, &q)
+		entries = append(entries, q)
+	})
+	return entries
+}
+
+// A Backlog is the work that waits for the collector.
+type Backlog struct {
+	Proposed, Condemned int
+	OldestCondemned     int64 // Unix milliseconds; 0 if there is none
+}
+
+// Backlog counts each queue, up to a limit.
+func (v *View) Backlog(limit int) Backlog {
+	b := Backlog{
+		Proposed:  v.count(in(tableProposed), limit),
+		Condemned: v.count(in(tableCondemned), limit) + v.count(in(tableDyingLink), limit),
+	}
+	for _, q := range v.queue(tableCondemned, From(0), 1) {
+		b.OldestCondemned = q.since
+	}
+	return b
+}

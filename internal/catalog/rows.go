@@ -1,0 +1,156 @@
+package catalog
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// A LayerState only ever moves forward, except that a stray's tombstone is
+// condemned again. The values are stored, and are those of the API.
+type LayerState uint8
+
+// For a link, Open means pending, Sealed live and Condemned dying.
+const (
+	Open LayerState = iota + 1
+	Sealed
+	Condemned
+	Deleted
+)
+
+// usable reports whether a new reference may be granted.
+func (s LayerState) usable() bool { return s == Open || s == Sealed }
+
+// A Spec is what a layer is, fixed before its bytes are uploaded.
+type Spec struct {
+	Kind   string
+	Size   int64
+	SHA256 [32]byte
+}
+
+func (s *Spec) fields(c *codec) {
+	c.text(&s.Kind)
+	number(c, &s.Size)
+	c.fixed(s.SHA256[:])
+}
+
+// A Layer is a row of the layer table.
+type Layer struct {
+	ID     ids.Layer
+	Parent ids.Layer // zero for a root
+	State  LayerState
+	Spec   Spec
+	Filler bool // made by the bulk loader, and has no object
+
+	depth uint8  // 1 for a root
+	keeps uint64 // the row that this one is a child of: its parent, or a link to it
+	stray bool   // adopted from the bucket; it keeps nothing
+
+	// A link stands in for its Parent, which is on another shard.
+	isLink bool
+	token  ids.Token // of its pin there
+	born   int64     // the horizon when it was made
+	above  []Layer   // once it is live: the chain down to Parent
+}
+
+// fields needs the ID to be set, because rows refer to older rows by distance.
+func (l *Layer) fields(c *codec) {
+	child := l.keeps != 0
+	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
+	number(c, &l.State)
+	c.flags(&l.isLink, &l.Filler, &l.stray, &child, &foreign)
+	number(c, &l.depth)
+	if child {
+		distance := l.ID.Serial - l.keeps
+		number(c, &distance)
+		l.keeps = l.ID.Serial - distance
+	}
+	if foreign {
+		layerID(&l.Parent, c)
+	} else if child {
+		l.Parent = ids.Layer{Shard: l.ID.Shard, Serial: l.keeps}
+	}
+	if !l.isLink {
+		l.Spec.fields(c)
+		return
+	}
+	c.fixed(l.token[:])
+	number(c, &l.born)
+	list(c, &l.above, copiedLayer)
+}
+
+// copiedLayer has the fields of a layer that never change.
+func copiedLayer(l *Layer, c *codec) {
+	layerID(&l.ID, c)
+	l.Spec.fields(c)
+}
+
+func layerID(id *ids.Layer, c *codec) {
+	number(c, &id.Shard)
+	number(c, &id.Serial)
+}
+
+// A Label is a name and a value on a snapshot.
+type Label struct {
+	Name, Value string
+}
+
+// A Snapshot is a published head, or its tombstone.
+type Snapshot struct {
+	ID        ids.Snapshot
+	Head      ids.Layer
+	Namespace string
+	Labels    []Label // sorted by name
+	Deleted   bool
+
+	token ids.Token
+}
+
+func (s *Snapshot) fields(c *codec) {
+	c.flags(&s.Deleted)
+	distance := s.ID.Serial - s.Head.Serial
+	number(c, &distance)
+	s.Head = ids.Layer{Shard: s.ID.Shard, Serial: s.ID.Serial - distance}
+	c.fixed(s.token[:])
+	c.text(&s.Namespace)
+	list(c, &s.Labels, func(l *Label, c *codec) {
+		c.text(&l.Name)
+		c.text(&l.Value)
+	})
+}
+
+// A Hold keeps a layer for a holder. A released hold has no row.
+type Hold struct {
+	ID       ids.Hold
+	Layer    ids.Layer
+	Token    ids.Token
+	Released bool
+}
+
+func (h *Hold) fields(c *codec) {
+	h.Layer.Shard = h.ID.Shard
+	number(c, &h.Layer.Serial)
+	c.fixed(h.Token[:])
+}
+
+// A Holder is one life of one host.
+type Holder struct {
+	ID           ids.Holder
+	Host, BootID string
+	Fenced       bool
+
+	fencedFor string
+	fencedAt  int64
+}
+
+func (h *Holder) fields(c *codec) {
+	number(c, &h.ID.Home)
+	c.text(&h.Host)
+	c.text(&h.BootID)
+	c.flags(&h.Fenced)
+	c.text(&h.fencedFor)
+	number(c, &h.fencedAt)
+}
+
+// A pointer is a row that only names another.
+type pointer struct {
+	to uint64
+}
+
+func (p *pointer) fields(c *codec) { number(c, &p.to) }

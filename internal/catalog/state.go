@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// formatVersion changes whenever an older binary would misread the rows.
+const formatVersion = 1
+
+// State is a shard's one row of settings, cursors and counters. The arbiter
+// keeps it in memory, and writes it with every commit that changes it.
+type State struct {
+	Ready   bool   // it is on the list of shards and has copied the fences
+	Secret  string // signs holder IDs
+	Shards  int    // exact on shard 0, and a lower bound elsewhere
+	Horizon int64  // Unix milliseconds; see token.go
+	Paused  string // why nothing may be condemned or deleted
+
+	Mark, Reconcile Pass
+	Counts          Counts
+
+	version     int
+	nextSerial  uint64
+	lastHolder  uint32
+	expiredTo   ids.Token // records below this were dropped, unless their thing lived
+	forgottenTo uint64    // no tombstone is due before this horizon
+
+	pace pace // not stored
+}
+
+// A Pass is the checkpoint of a walk over all of a shard's layers.
+type Pass struct {
+	After      uint64 // the last serial seen; 0 between passes
+	Seen       int64
+	Began      int64
+	Finished   int64 // how many passes
+	LastMillis int64 // how long the last one took
+}
+
+// Counts are for people and metrics. No decision reads them.
+type Counts struct {
+	Layers, Bytes               int64 // not yet deleted
+	DeletedLayers, DeletedBytes int64
+	Snapshots, Holds, Links     int64
+}
+
+func (s *State) fields(c *codec) {
+	number(c, &s.version)
+	c.flags(&s.Ready)
+	c.text(&s.Secret)
+	number(c, &s.Shards)
+	number(c, &s.Horizon)
+	c.text(&s.Paused)
+	number(c, &s.nextSerial)
+	number(c, &s.lastHolder)
+	c.fixed(s.expiredTo[:])
+	number(c, &s.forgottenTo)
+	for _, p := range []*Pass{&s.Mark, &s.Reconcile} {
+		number(c, &p.After)
+		number(c, &p.Seen)
+		number(c, &p.Began)
+		number(c, &p.Finished)
+		number(c, &p.LastMillis)
+	}
+	n := &s.Counts
+	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links} {
+		number(c, count)
+	}
+}
+
+// Load reads the state for an arbiter that has just taken an epoch.
+func Load(rows engine.Reader, now int64) (State, error) {
+	v := NewView(0, rows)
+	s := v.State()
+	if v.err != nil {
+		return State{}, v.err
+	}
+	s.version = formatVersion
+	s.pace = pace{firstHorizon: s.Horizon}
+
+	// The counter alone keeps serials unique. Starting above the clock too
+	// keeps object keys unique even after an operator accepts a loss of
+	// commits, which takes the counter back (I4).
+	const serialsPerMilli, latestMilli = 4096, 1 << 48
+	s.nextSerial = max(s.nextSerial, 1, uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
+	return s, nil
+}
+
+// Save adds the state to a batch.
+func (s *State) Save(batch *engine.Batch) { batch.Add(engine.Put, in(tableState), encode(s)) }
+
+// NextSerial returns a bound above every serial issued so far.
+func (s *State) NextSerial() uint64 { return s.nextSerial }
+
+// State reads the stored state. A new shard has the zero state.
+func (v *View) State() (s State) {
+	data, found := v.raw(in(tableState))
+	if !found {
+		return s
+	}
+	if ok := decode(data, &s); s.version != formatVersion {
+		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, formatVersion))
+	} else if !ok {
+		v.damaged(in(tableState))
+	}
+	return s
+}

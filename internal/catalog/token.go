@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Request is what every grant has: who asks, and how to recognise a retry.
+type Request struct {
+	Token       ids.Token
+	Fingerprint [8]byte // of everything else that was asked
+	Holder      ids.Holder
+}
+
+type outcome uint8
+
+const (
+	refused outcome = iota + 1
+	held
+	published
+	forwarded
+	loaded
+)
+
+// A record is the decision on a token (I8).
+type record struct {
+	fingerprint [8]byte
+	outcome     outcome
+
+	refusal Refusal   // refused
+	serial  uint64    // the hold, the snapshot, or the first filler layer
+	holder  uint32    // held
+	layer   uint64    // held
+	shard   ids.Shard // forwarded
+}
+
+func (r *record) fields(c *codec) {
+	c.fixed(r.fingerprint[:])
+	switch number(c, &r.outcome); r.outcome {
+	case refused:
+		number(c, &r.refusal)
+	case held:
+		number(c, &r.serial)
+		number(c, &r.holder)
+		number(c, &r.layer)
+	case published, loaded:
+		number(c, &r.serial)
+	case forwarded:
+		number(c, &r.shard)
+	default:
+		c.damaged = true
+	}
+}
+
+// futureSlack is how far ahead of the shard a caller's clock may be.
+const futureSlack = 5 * 60 * 1000
+
+// once returns the token's record. If there is none yet, it runs decide and
+// records the outcome, which may be a refusal. Any other error from decide
+// leaves the token undecided.
+func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
+	var rec record
+	switch {
+	case !tx.get(tokenKey(req.Token), &rec):
+	case rec.fingerprint != req.Fingerprint:
+		return rec, TokenMismatch
+	case rec.outcome == refused:
+		return rec, rec.refusal
+	default:
+		return rec, nil
+	}
+	if req.Token.UnixMilli() < tx.State.Horizon {
+		return rec, TokenExpired
+	}
+	if req.Holder.Number != linkHolder { // a link's token is from a node's clock, which proves nothing
+		if req.Token.UnixMilli() > tx.latest()+futureSlack {
+			return rec, ErrFutureToken
+		}
+		tx.State.pace.witness(req.Token.UnixMilli() - tx.env.Uptime)
+	}
+	rec, err := decide()
+	if refusal, ok := errors.AsType[Refusal](err); ok {
+		rec = record{outcome: refused, refusal: refusal}
+	} else if err != nil {
+		return rec, err
+	}
+	rec.fingerprint = req.Fingerprint
+	tx.put(tokenKey(req.Token), &rec)
+	return rec, err
+}
+
+// pace is what one arbiter remembers in order to move the horizon.
+type pace struct {
+	firstHorizon int64
+	advancedAt   int64 // uptime
+	watchedFrom  int64 // uptime
+
+	// Each new token since watchedFrom says what the time was at uptime 0.
+	// This is the earliest of those claims, or 0 if there was none.
+	earliest int64
+}
+
+func (p *pace) witness(claim int64) {
+	if p.earliest == 0 || claim < p.earliest {
+		p.earliest = claim
+	}
+}
+
+// latest is the present, even if the wall clock has fallen far behind.
+func (tx *Tx) latest() int64 {
+	return max(tx.env.Now, tx.State.pace.firstHorizon+tx.env.Window+tx.env.Uptime)
+}
+
+// AdvanceHorizon moves the horizon towards the present less the window. It
+// moves no faster than monotonic time, so a wild clock cannot expire fresh
+// tokens. That alone would never make up for time without an arbiter, so it
+// may also jump to a time that the clock and every caller of a whole window
+// agree has passed.
+func (tx *Tx) AdvanceHorizon() {
+	s, p, env := tx.State, &tx.State.pace, tx.env
+	allowed := s.Horizon + env.Uptime - p.advancedAt
+	p.advancedAt = env.Uptime
+	if env.Uptime-p.watchedFrom >= env.Window {
+		allowed = max(allowed, p.earliest+env.Uptime-env.Window)
+		p.watchedFrom, p.earliest = env.Uptime, 0
+	}
+	s.Horizon = max(s.Horizon, min(allowed, env.Now-env.Window))
+}
+
+// ExpireTokens drops up to limit records below the horizon, and reports
+// whether there may be more. It passes each record once. One whose hold or
+// snapshot still lives is left for retire, and a forward for Settle.
+func (tx *Tx) ExpireTokens(limit int) (more bool) {
+	type entry struct {
+		token ids.Token
+		record
+	}
+	var old []entry
+	from := tokenKey(tx.State.expiredTo).tag(0)
+	to := in(tableToken).serial(uint64(tx.State.Horizon) << 16)
+	tx.scan(from, to, limit, func(k key, data []byte) {
+		e := entry{token: k.tokenAt(1)}
+		tx.decode(k, data, &e.record)
+		old = append(old, e)
+	})
+	for _, e := range old {
+		tx.State.expiredTo = e.token
+		if e.outcome == forwarded {
+			tx.put(in(tableUnsettled).token(e.token), &pointer{uint64(e.shard)})
+		} else if !tx.lives(e.record) {
+			tx.remove(tokenKey(e.token))
+		}
+	}
+	return len(old) == limit
+}
+
+// lives reports whether the thing that a record made is still there.
+func (v *View) lives(rec record) bool {
+	switch rec.outcome {
+	case held:
+		return v.has(holdKey(ids.Hold{Holder: rec.holder, Serial: rec.serial}))
+	case published:
+		_, err := v.Snapshot(ids.Snapshot{Shard: v.shard, Serial: rec.serial})
+		return err == nil
+	}
+	return false
+}
+
+// retire drops the record of a thing that has just gone, if expiry has
+// already passed it by.
+func (tx *Tx) retire(token ids.Token) {
+	if bytes.Compare(token[:], tx.State.expiredTo[:]) <= 0 {
+		tx.remove(tokenKey(token))
+	}
+}
+
+// A Forward is a token that another shard was asked to decide.
+type Forward struct {
+	Token ids.Token
+	To    ids.Shard
+}
+
+// Unsettled lists the forwards below the horizon whose records are still kept.
+func (v *View) Unsettled(after ids.Token, limit int) []Forward {
+	var found []Forward
+	v.scan(in(tableUnsettled).token(after).tag(0), in(tableUnsettled).end(), limit, func(k key, data []byte) {
+		var to pointer
+		v.decode(k, data, &to)
+		found = append(found, Forward{k.tokenAt(1), ids.Shard(to.to)})
+	})
+	return found
+}
+
+// Settled reports whether a token has no record here, and can never get one.
+func (tx *Tx) Settled(token ids.Token) bool {
+	return token.UnixMilli() < tx.State.Horizon && !tx.has(tokenKey(token))
+}
+
+// Settle drops the record of a forward that its other shard calls settled.
+func (tx *Tx) Settle(token ids.Token) {
+	if k := in(tableUnsettled).token(token); tx.has(k) {
+		tx.remove(k)
+		tx.remove(tokenKey(token))
+	}
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Rows are a shard's rows with every earlier decision applied, committed or
+// not. Nothing may be written during a scan. Put keeps the value.
+type Rows interface {
+	engine.Reader
+	Put(key, value []byte)
+	Delete(key []byte)
+}
+
+// Env is all that a rule knows of the world. Times are in milliseconds.
+type Env struct {
+	Shard  ids.Shard
+	Now    int64 // the wall clock, which may be wild
+	Uptime int64 // monotonic, since the arbiter took its epoch
+	Window int64 // the token window
+
+	FullMarkOnly bool // dropping a hold or a head proposes nothing
+}
+
+// A Tx is one decision. If its Err is not nil afterwards, its writes and its
+// changes to the state must be undone. Otherwise they must be kept, even if
+// the rule returned a refusal, and nothing that the rule returned may be told
+// to anyone until they are committed (I2).
+type Tx struct {
+	View
+	State *State
+
+	env    Env
+	writes Rows
+}
+
+// NewTx starts a decision.
+func NewTx(rows Rows, state *State, env Env) *Tx {
+	return &Tx{View: View{shard: env.Shard, rows: rows}, State: state, env: env, writes: rows}
+}
+
+func (tx *Tx) put(k key, r row) { tx.writes.Put(k, encode(r)) }
+func (tx *Tx) mark(k key)       { tx.writes.Put(k, nil) }
+func (tx *Tx) remove(k key)     { tx.writes.Delete(k) }
+func (tx *Tx) putLayer(l Layer) { tx.put(layerKey(l.ID.Serial), &l) }
+
+// newSerial never repeats itself, so neither does an ID or an object key (I4).
+func (tx *Tx) newSerial() uint64 {
+	tx.State.nextSerial++
+	return tx.State.nextSerial - 1
+}
+
+// Now returns the wall clock, in Unix milliseconds.
+func (tx *Tx) Now() int64 { return tx.env.Now }

@@ -1,0 +1,98 @@
+// Package collector reclaims one shard's garbage: it marks, has the arbiter
+// condemn, deletes, and reconciles the bucket with the rows. It decides
+// nothing itself, and all its progress is in the catalog, so a collector that
+// dies loses nothing and one that is deposed can do no harm.
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// Store is the part of store.Layers that the collector uses.
+type Store interface {
+	Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error)
+	List(ctx context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, err error)
+	Exists(ctx context.Context, id ids.Layer) (bool, error)
+	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	AbortUploads(ctx context.Context, shard ids.Shard, abandoned func(ids.Layer) (bool, error)) error
+}
+
+// Sizes bound each step of the collector's work.
+type Sizes struct {
+	Batch int // things in one decision, which grants may have to wait for
+	Page  int // rows in one read outside the order
+}
+
+// DefaultSizes keep a decision to about a millisecond.
+var DefaultSizes = Sizes{Batch: 128, Page: 2048}
+
+// A Collector works for one epoch of one shard.
+type Collector struct {
+	Shard   ids.Shard
+	Arbiter arbiter.Arbiter
+	Store   Store
+	Peers   api.PeerServiceClient
+	Config  config.Collector
+	Sizes   Sizes
+	Log     *slog.Logger
+
+	// Trouble returns the engine's reason to stop deleting, if it has one.
+	Trouble func() error
+}
+
+const (
+	// pollRest lets work gather into batches, and is the most that it waits
+	// to be noticed.
+	pollRest = 50 * time.Millisecond
+	// pageRest keeps a pass over all rows to a small share of one core.
+	pageRest = 8 * time.Millisecond
+	slowRest = time.Second
+	// sweepers is how many batches of DELETEs may be under way.
+	sweepers = 4
+)
+
+// Chores returns the collector's work. It is called once.
+func (c *Collector) Chores() []chore.Chore {
+	s := &sweep{Collector: c, proposed: chore.NewBell(), condemned: chore.NewBell()}
+	chores := []chore.Chore{
+		{Name: "mark", Step: (&mark{Collector: c}).step},
+		{Name: "condemn", Step: s.condemn, Bell: s.proposed},
+		{Name: "delete again", Step: s.deleteAgain},
+		{Name: "unlink", Step: (&unlink{Collector: c}).step},
+		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
+		{Name: "advance the horizon", Step: c.advance},
+		{Name: "expire", Step: c.expire},
+		{Name: "settle forwards", Step: (&settle{Collector: c}).step},
+	}
+	for range sweepers {
+		chores = append(chores, chore.Chore{Name: "delete", Step: s.deleteNext, Bell: s.condemned})
+	}
+	return chores
+}
+
+func (c *Collector) do(ctx context.Context, decide func(*catalog.Tx)) error {
+	return c.Arbiter.Do(ctx, arbiter.Background, decide)
+}
+
+// ask is do for a decision with a yes or no for an answer.
+func (c *Collector) ask(ctx context.Context, decide func(*catalog.Tx) bool) (bool, error) {
+	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) { return decide(tx), nil })
+}
+
+// restUnless returns no rest if there is more to do.
+func restUnless(more bool, rest time.Duration) time.Duration {
+	if more {
+		return 0
+	}
+	return rest
+}

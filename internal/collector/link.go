@@ -1,0 +1,95 @@
+package collector
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// unlink is the sweep for links. It passes over their queue again and again.
+type unlink struct {
+	*Collector
+	after uint64
+	down  []ids.Shard // shards that have failed in this pass
+}
+
+func (u *unlink) step(ctx context.Context) (time.Duration, error) {
+	view := u.Arbiter.Committed()
+	links := view.DyingLinks(catalog.From(u.after), u.Sizes.Batch)
+	if len(links) == 0 || view.Err() != nil {
+		u.after, u.down = 0, nil
+		return 4 * pollRest, view.Err()
+	}
+	u.after = links[len(links)-1].Place()
+	var gone []catalog.DyingLink
+	var failed error
+	for _, link := range links {
+		// A shard that is down must not hold up the links to the others.
+		if slices.Contains(u.down, link.Parent.Shard) {
+			continue
+		}
+		if err := u.release(ctx, link.LinkPin); err != nil {
+			failed, u.down = err, append(u.down, link.Parent.Shard)
+			continue
+		}
+		gone = append(gone, link)
+	}
+	if len(gone) == 0 {
+		return 0, failed
+	}
+	return 0, u.do(ctx, func(tx *catalog.Tx) {
+		for _, link := range gone {
+			tx.ConfirmLink(link)
+		}
+	})
+}
+
+// release repeats a link's pin, and releases the hold if there is one. After
+// that, no late copy of the pin can be granted (I10).
+func (u *unlink) release(ctx context.Context, pin catalog.LinkPin) error {
+	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
+	switch api.ReasonOf(err) {
+	case "":
+		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+	case api.LayerCondemned, api.NotFound, api.TokenExpired:
+		return nil
+	}
+	return err
+}
+
+// settle drops the records of forwards. One that went while the other shard
+// could still answer for its token would give that token two results (I8).
+type settle struct {
+	*Collector
+	after ids.Token
+}
+
+func (s *settle) step(ctx context.Context) (time.Duration, error) {
+	view := s.Arbiter.Committed()
+	forwards := view.Unsettled(s.after, s.Sizes.Batch)
+	if len(forwards) == 0 || view.Err() != nil {
+		s.after = ids.Token{}
+		return max(s.Config.TokenWindow/10, slowRest), view.Err()
+	}
+	s.after = forwards[len(forwards)-1].Token
+	tokens := map[ids.Shard][][]byte{}
+	for _, f := range forwards {
+		tokens[f.To] = append(tokens[f.To], f.Token[:])
+	}
+	var settled [][]byte
+	for _, shard := range slices.Sorted(maps.Keys(tokens)) {
+		// A shard that does not answer is asked again in the next pass.
+		reply, _ := s.Peers.SettleForwards(ctx, &api.SettleForwardsRequest{Shard: uint32(shard), Tokens: tokens[shard]})
+		settled = append(settled, reply.GetSettled()...)
+	}
+	return 0, s.do(ctx, func(tx *catalog.Tx) {
+		for _, token := range settled {
+			tx.Settle(ids.Token(token))
+		}
+	})
+}

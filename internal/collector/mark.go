@@ -1,0 +1,76 @@
+package collector
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+)
+
+// checkpointEvery is how many pages a new leader may have to read again.
+const checkpointEvery = 32
+
+// mark is the full mark: the backstop that finds what no proposal named.
+type mark struct {
+	*Collector
+	resumed bool
+	after   uint64
+	unsaved int // layers seen since the last checkpoint
+}
+
+func (m *mark) step(ctx context.Context) (time.Duration, error) {
+	view := m.Arbiter.Committed()
+	if !m.resumed {
+		m.after = view.State().Mark.After
+	}
+	page := view.Mark(m.after, m.Sizes.Page)
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	m.resumed = true
+	for tips := range slices.Chunk(page.Tips, m.Sizes.Batch) {
+		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Propose(tips) }); err != nil {
+			return 0, err
+		}
+	}
+	next, rest, seen := page.Last, pageRest, m.unsaved+page.Seen
+	if page.Seen < m.Sizes.Page {
+		next, rest = 0, max(m.Config.MarkRest, pollRest)
+	}
+	if m.after == 0 || next == 0 || seen >= checkpointEvery*m.Sizes.Page {
+		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
+			return 0, err
+		}
+		seen = 0
+	}
+	m.after, m.unsaved = next, seen
+	return rest, nil
+}
+
+// examples is how many findings a report names.
+const examples = 100
+
+// DryRun marks every page, changes nothing, and says what would be reclaimed.
+func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error) {
+	report, garbage := &api.DryRunMarkResponse{}, catalog.Garbage{}
+	view := c.Arbiter.Committed()
+	for after := uint64(0); ctx.Err() == nil; {
+		page := view.Mark(after, c.Sizes.Page)
+		report.Scanned += int64(page.Seen)
+		for _, tip := range page.Tips {
+			for _, l := range view.Trace(tip, garbage) {
+				report.GarbageLayers++
+				report.GarbageBytes += l.Spec.Size
+				if len(report.Examples) < examples {
+					report.Examples = append(report.Examples, l.ID.String())
+				}
+			}
+		}
+		if after = page.Last; page.Seen < c.Sizes.Page {
+			return report, view.Err()
+		}
+	}
+	return nil, ctx.Err()
+}

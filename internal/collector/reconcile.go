@@ -1,0 +1,66 @@
+package collector
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// reconcile has strays adopted, such as a PUT that landed after its layer was
+// deleted, and raises the alarm for a sealed layer with no object.
+type reconcile struct {
+	*Collector
+	walk  *walk
+	pages int
+	seen  int
+}
+
+func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
+	if r.walk == nil {
+		view := r.Arbiter.Committed()
+		state := view.State()
+		if view.Err() != nil {
+			return 0, view.Err()
+		}
+		r.walk = newWalk(r.Collector, state.Reconcile.After, state.NextSerial())
+	}
+	page, err := r.walk.next(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for strays := range slices.Chunk(page.strays, r.Sizes.Batch) {
+		if err := r.do(ctx, func(tx *catalog.Tx) {
+			for _, id := range strays {
+				tx.Adopt(id)
+			}
+		}); err != nil {
+			return 0, err
+		}
+	}
+	r.pages, r.seen = r.pages+1, r.seen+page.objects
+	if !page.last && r.pages%checkpointEvery != 1 {
+		return pageRest, nil
+	}
+	after, seen, rest := r.walk.after, r.seen, pageRest
+	if r.seen = 0; page.last {
+		r.walk, r.pages, after, rest = nil, 0, 0, max(r.Config.ReconcileRest, pollRest)
+	}
+	if err = r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) }); err == nil && page.last {
+		err = r.abortUploads(ctx)
+	}
+	return rest, err
+}
+
+// abortUploads asks the arbiter about each upload, because a stale view would
+// not know a new layer. Once a layer is not open, it never is again.
+func (r *reconcile) abortUploads(ctx context.Context) error {
+	return r.Store.AbortUploads(ctx, r.Shard, func(id ids.Layer) (bool, error) {
+		return r.ask(ctx, func(tx *catalog.Tx) bool {
+			l, err := tx.Layer(id)
+			return err != nil || l.State != catalog.Open
+		})
+	})
+}

@@ -1,0 +1,142 @@
+package collector
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A walk compares a shard's rows with its objects. Under each spread the keys
+// sort by serial, so it merges one listing for each with the rows, and holds
+// only a page of each. Listings and rows are of different moments, and a
+// listing may be cut short, so a difference is only a reason to ask again.
+type walk struct {
+	*Collector
+	after, through uint64
+	spreads        [ids.Spreads]struct {
+		listed []store.Listed
+		ended  bool
+	}
+}
+
+// findings are those of one page.
+type findings struct {
+	layers, filler, objects int
+	strays                  []ids.Layer
+	lost                    []ids.Layer // the alarm has been raised for these
+	last                    bool
+}
+
+// newWalk leaves out the layers from nextSerial on, which it could chase for ever.
+func newWalk(c *Collector, after, nextSerial uint64) *walk {
+	return &walk{Collector: c, after: after, through: max(nextSerial, 1) - 1}
+}
+
+// next compares the next page. After an error it can be called again.
+func (w *walk) next(ctx context.Context) (findings, error) {
+	bound, err := w.list(ctx)
+	if err != nil {
+		return findings{}, err
+	}
+	view := w.Arbiter.Committed()
+	layers, last := view.Layers(w.after, w.Sizes.Page)
+	if view.Err() != nil {
+		return findings{}, view.Err()
+	}
+	if last != 0 {
+		bound = min(bound, last)
+	}
+	sizes := map[uint64]int64{}
+	var used [ids.Spreads]int
+	for i, spread := range w.spreads {
+		for ; used[i] < len(spread.listed) && spread.listed[used[i]].ID.Serial <= bound; used[i]++ {
+			sizes[spread.listed[used[i]].ID.Serial] = spread.listed[used[i]].Size
+		}
+	}
+	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.ID.Serial > bound || l.State == catalog.Deleted })
+	found, err := w.compare(ctx, layers, sizes)
+	if err != nil {
+		return findings{}, err
+	}
+	for i := range w.spreads {
+		w.spreads[i].listed = w.spreads[i].listed[used[i]:]
+	}
+	w.after, found.last = bound, bound == w.through
+	return found, nil
+}
+
+// list refills the listings, and returns the serial that all have reached.
+func (w *walk) list(ctx context.Context) (uint64, error) {
+	bound := w.through
+	for i := range w.spreads {
+		s := &w.spreads[i]
+		if len(s.listed) == 0 && !s.ended {
+			listed, more, err := w.Store.List(ctx, ids.Layer{Shard: w.Shard, Serial: w.after}, i)
+			if err != nil {
+				return 0, err
+			}
+			s.listed, s.ended = listed, !more || len(listed) == 0
+		}
+		if !s.ended {
+			bound = min(bound, s.listed[len(s.listed)-1].ID.Serial)
+		}
+	}
+	return bound, nil
+}
+
+// compare takes the layers and the sizes of the objects in one range of serials.
+func (w *walk) compare(ctx context.Context, layers []catalog.Layer, sizes map[uint64]int64) (findings, error) {
+	found := findings{layers: len(layers), objects: len(sizes)}
+	var unlisted []catalog.Layer
+	for _, l := range layers {
+		size, listed := sizes[l.ID.Serial]
+		delete(sizes, l.ID.Serial)
+		if l.Filler {
+			found.filler++
+		} else if l.State == catalog.Sealed && (!listed || size != l.Spec.Size) {
+			unlisted = append(unlisted, l)
+		}
+	}
+	for _, serial := range slices.Sorted(maps.Keys(sizes)) {
+		// Most of these were simply deleted after they were listed.
+		id := ids.Layer{Shard: w.Shard, Serial: serial}
+		if exists, err := w.Store.Exists(ctx, id); err != nil {
+			return found, err
+		} else if exists {
+			found.strays = append(found.strays, id)
+		}
+	}
+	for some := range slices.Chunk(unlisted, catalog.MaxDepth) {
+		lost, err := w.confirmLost(ctx, some)
+		if err != nil {
+			return found, err
+		}
+		found.lost = append(found.lost, lost...)
+	}
+	return found, nil
+}
+
+// confirmLost takes layers that were seen sealed. One is lost if the store
+// then denies it, and the arbiter then still has it as sealed.
+func (w *walk) confirmLost(ctx context.Context, layers []catalog.Layer) (lost []ids.Layer, err error) {
+	verdicts, err := w.Store.Verify(ctx, layers)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range layers {
+		if verdicts[l.ID] {
+			continue
+		}
+		if sure, err := w.ask(ctx, func(tx *catalog.Tx) bool { return tx.ReportLost(l.ID) }); err != nil {
+			return nil, err
+		} else if sure {
+			w.Log.Error("alarm: a sealed layer has lost its object; deletion on this shard is paused", "layer", l.ID)
+			lost = append(lost, l.ID)
+		}
+	}
+	return lost, nil
+}

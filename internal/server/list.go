@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
+	holds, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Hold, string, error) {
+		page, err := c.Peers().ListShardHolds(ctx, &api.ListShardHoldsRequest{
+			Shard: shard, Request: &api.ListHoldsRequest{Holder: req.Holder, PageSize: size, PageToken: after},
+		})
+		return page.GetHolds(), page.GetNextPageToken(), err
+	})
+	return &api.ListHoldsResponse{Holds: holds, NextPageToken: next}, err
+}
+
+func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
+		page, err := c.Peers().ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
+			Shard: shard, Request: &api.ListSnapshotsRequest{Namespace: req.Namespace, PageSize: size, PageToken: after},
+		})
+		return page.GetSnapshots(), page.GetNextPageToken(), err
+	})
+	return &api.ListSnapshotsResponse{Snapshots: snapshots, NextPageToken: next}, err
+}
+
+// acrossShards fills a page from one shard after another. Its page token is a
+// shard's number, a dot, and that shard's own token.
+func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageToken string,
+	list func(shard uint32, size int32, after string) ([]T, string, error),
+) (items []T, next string, err error) {
+	size, err := shard.PageSize(pageSize)
+	if err != nil {
+		return nil, "", err
+	}
+	var at uint64
+	number, after, dotted := strings.Cut(pageToken, ".")
+	if pageToken != "" {
+		if at, err = strconv.ParseUint(number, 10, 16); err != nil || !dotted {
+			return nil, "", api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
+		}
+	}
+	shards, err := r.countShards(ctx)
+	for ; err == nil && at < uint64(shards); at++ {
+		if len(items) < size {
+			var page []T
+			page, after, err = list(uint32(at), int32(size-len(items)), after)
+			if items = append(items, page...); after == "" {
+				continue
+			}
+		}
+		return items, strconv.FormatUint(at, 10) + "." + after, err
+	}
+	return items, "", err
+}

@@ -1,0 +1,190 @@
+// Package server is a node's HTTP face. It answers every call, by handing it
+// to the shard that decides it: on this node if it leads that shard, and
+// otherwise on the node that does.
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/collector"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+const (
+	// fromHeader names the node that sent a call. Such a call is never
+	// relayed again, so stale hints cannot make it go round.
+	fromHeader = "Tidemark-From"
+	// elsewhereHeader marks the error of a node that does not lead the shard.
+	elsewhereHeader = "Tidemark-Elsewhere"
+
+	// leaderWait is how long a call waits for its shard to have a leader. It
+	// covers a failover, so that a client as simple as curl rides it out.
+	leaderWait = 3 * time.Second
+	lookAgain  = 20 * time.Millisecond
+)
+
+// Local is a shard that this node leads.
+type Local struct {
+	*shard.Shard
+	Collector *collector.Collector
+}
+
+// A Router knows where each shard is.
+type Router struct {
+	config     config.Node
+	repository ids.Repository
+	engine     engine.Engine
+	client     *http.Client
+
+	local  [ids.MaxShards]atomic.Pointer[Local]
+	listed atomic.Int32 // shard 0 has listed at least this many
+	peers  sync.Map     // URL → *peer
+}
+
+// NewRouter returns a router with no local shard.
+func NewRouter(c config.Node, repository ids.Repository, e engine.Engine) *Router {
+	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL)}
+}
+
+// Lead sends a shard's calls to local until the returned function is called.
+func (r *Router) Lead(local *Local) (resign func()) {
+	r.local[local.ID].Store(local)
+	return func() { r.local[local.ID].CompareAndSwap(local, nil) }
+}
+
+// Peers returns the way for this node's shards to call the others.
+func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
+
+// calls implements the services, for calls from outside if inbound is set,
+// and otherwise for this node's own.
+type calls struct {
+	*Router
+	inbound bool
+}
+
+// A method is one call, as made on a local shard and on a peer.
+type method[Req, Reply any] struct {
+	local  func(*Local, context.Context, *Req) (*Reply, error)
+	remote func(*peer, context.Context, *Req) (*Reply, error)
+}
+
+func via[Req, Reply any](local func(*Local, context.Context, *Req) (*Reply, error), remote func(*peer, context.Context, *Req) (*Reply, error)) method[Req, Reply] {
+	return method[Req, Reply]{local, remote}
+}
+
+// byID routes a call to the shard that one of its fields names.
+func (m method[Req, Reply]) byID(ctx context.Context, c calls, field, id string, req *Req) (*Reply, error) {
+	to, err := ids.Check(id)
+	if err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
+	}
+	return m.on(ctx, c, uint32(to), req)
+}
+
+// on routes a call to a shard. Every call can be repeated, so it tries again
+// while the shard is between leaders.
+func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req) (*Reply, error) {
+	if err := c.checkListed(ctx, to); err != nil {
+		return nil, err
+	}
+	id, began := ids.Shard(to), time.Now()
+	for {
+		var cause error = arbiter.ErrEnded
+		if local := c.local[id].Load(); local != nil {
+			reply, err := m.local(local, ctx, req)
+			if err == nil {
+				return reply, nil
+			} else if !errors.Is(err, arbiter.ErrEnded) {
+				return nil, shard.Explain(err)
+			}
+			cause = err
+		} else if leader := c.engine.Leader(id); leader != "" && leader != c.config.URL && !c.relayed(ctx) {
+			reply, err := m.relay(ctx, c, id, leader, req)
+			if answered(err) {
+				c.nameLeader(ctx, leader)
+				return reply, err
+			}
+			cause = err
+		}
+		if c.relayed(ctx) || time.Since(began) > leaderWait || !clock.Sleep(ctx, lookAgain) {
+			err := api.Errorf(api.Unavailable, "shard %d has no leader that this node can reach (%v); retry with the same token", id, cause)
+			if ce, ok := errors.AsType[*connect.Error](err); ok {
+				ce.Meta().Set(elsewhereHeader, "true")
+			}
+			return nil, err
+		}
+	}
+}
+
+// relay gives up on a node as soon as another is said to lead, because a
+// frozen node neither answers nor hangs up.
+func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, leader string, req *Req) (*Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	const lookEvery = 5 * lookAgain
+	var look func()
+	look = func() {
+		if c.engine.Leader(id) != leader {
+			cancel()
+		} else if ctx.Err() == nil {
+			time.AfterFunc(lookEvery, look)
+		}
+	}
+	defer time.AfterFunc(lookEvery, look).Stop()
+	return m.remote(c.peer(leader), ctx, req)
+}
+
+// answered reports whether a peer's reply is that of the shard.
+func answered(err error) bool {
+	if _, stated := api.StatedReason(err); !stated {
+		return err == nil
+	}
+	ce, _ := errors.AsType[*connect.Error](err)
+	return ce.Meta().Get(elsewhereHeader) == ""
+}
+
+func (c calls) relayed(ctx context.Context) bool {
+	info, ok := connect.CallInfoForHandlerContext(ctx)
+	return c.inbound && ok && info.RequestHeader().Get(fromHeader) != ""
+}
+
+func (c calls) nameLeader(ctx context.Context, leader string) {
+	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && c.inbound {
+		info.ResponseHeader().Set(api.LeaderHeader, leader)
+	}
+}
+
+// checkListed asks shard 0 before it denies that a shard exists, because this
+// node's own knowledge may be stale.
+func (r *Router) checkListed(ctx context.Context, shard uint32) error {
+	if shard == 0 || shard < uint32(r.listed.Load()) || shard < ids.MaxShards && r.engine.Leader(ids.Shard(shard)) != "" {
+		return nil
+	}
+	shards, err := r.countShards(ctx)
+	if err == nil && shard >= shards {
+		return api.Errorf(api.NotFound, "this repository has no shard %d; is the ID from another?", shard)
+	}
+	return err
+}
+
+func (r *Router) countShards(ctx context.Context) (uint32, error) {
+	count, err := r.Peers().CountShards(ctx, &api.CountShardsRequest{})
+	if err != nil {
+		return 0, err
+	}
+	r.listed.Store(int32(count.Shards))
+	return count.Shards, nil
+}

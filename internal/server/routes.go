@@ -1,0 +1,150 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file says which shard decides each call. First, the public ones.
+
+func (c calls) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	return via((*Local).RegisterHost, (*peer).RegisterHost).on(ctx, c, 0, req)
+}
+
+func (c calls) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+	return via((*Local).ListHolders, (*peer).ListHolders).on(ctx, c, 0, req)
+}
+
+func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+	return via((*Local).FenceHost, (*peer).FenceHost).on(ctx, c, 0, req)
+}
+
+func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	if req.GetLayer() != "" {
+		return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "layer", req.GetLayer(), req)
+	}
+	return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "snapshot", req.GetSnapshot(), req)
+}
+
+func (c calls) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	if req.Parent == "" {
+		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "holder", req.Holder, req)
+	}
+	return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "parent", req.Parent, req)
+}
+
+func (c calls) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return via((*Local).Release, (*peer).Release).byID(ctx, c, "hold", req.Hold, req)
+}
+
+func (c calls) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
+	return via((*Local).Seal, (*peer).Seal).byID(ctx, c, "layer", req.Layer, req)
+}
+
+func (c calls) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	return via((*Local).GetLayer, (*peer).GetLayer).byID(ctx, c, "layer", req.Layer, req)
+}
+
+func (c calls) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
+	return via((*Local).Publish, (*peer).Publish).byID(ctx, c, "head", req.Head, req)
+}
+
+func (c calls) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	return via((*Local).DeleteSnapshot, (*peer).DeleteSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
+func (c calls) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
+	return via((*Local).GetSnapshot, (*peer).GetSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
+func (c calls) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
+	topology := &api.GetTopologyResponse{Repository: string(c.repository), Nodes: c.engine.Nodes()}
+	for id := range c.engine.Shards() {
+		topology.Leaders = append(topology.Leaders, c.engine.Leader(ids.Shard(id)))
+	}
+	return topology, nil
+}
+
+// The operator's calls.
+
+func (c calls) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
+	return via((*Local).PauseCollector, (*peer).PauseCollector).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	return via((*Local).ResumeCollector, (*peer).ResumeCollector).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
+	return via((*Local).GetCollector, (*peer).GetCollector).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
+	return via((*Local).DryRunMark, (*peer).DryRunMark).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
+	return via((*Local).Check, (*peer).Check).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
+	if !c.config.Testing.Filler {
+		return nil, api.Errorf(api.PermissionDenied, "filler is for benchmarks; set testing.filler in every node's config to allow it")
+	}
+	return via((*Local).LoadFiller, (*peer).LoadFiller).on(ctx, c, req.Shard, req)
+}
+
+// The calls between shards.
+
+func (c calls) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	return via((*Local).AddForwarded, (*peer).AddForwarded).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) SettleForwards(ctx context.Context, req *api.SettleForwardsRequest) (*api.SettleForwardsResponse, error) {
+	return via((*Local).SettleForwards, (*peer).SettleForwards).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	return via((*Local).PinForLink, (*peer).PinForLink).byID(ctx, c, "layer", req.Layer, req)
+}
+
+func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return via((*Local).ReleaseLink, (*peer).ReleaseLink).byID(ctx, c, "hold", req.Hold, req)
+}
+
+func (c calls) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
+	return via((*Local).CountShards, (*peer).CountShards).on(ctx, c, 0, req)
+}
+
+func (c calls) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
+	return via((*Local).JoinShard, (*peer).JoinShard).on(ctx, c, 0, req)
+}
+
+func (c calls) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+	return via((*Local).RefuseHolder, (*peer).RefuseHolder).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ListShardHolds(ctx context.Context, req *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
+	return via((*Local).ListShardHolds, (*peer).ListShardHolds).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	return via((*Local).ListShardSnapshots, (*peer).ListShardSnapshots).on(ctx, c, req.Shard, req)
+}
+
+// GetCollector says how the shard's collector is doing.
+func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
+	return l.Collector.Status(ctx)
+}
+
+// DryRunMark says what the shard's collector would reclaim.
+func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
+	return l.Collector.DryRun(ctx)
+}
+
+// Check checks the shard against itself and the bucket.
+func (l *Local) Check(ctx context.Context, _ *api.CheckRequest) (*api.CheckResponse, error) {
+	return l.Collector.Check(ctx)
+}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// PauseCollector stops condemning and deleting on this shard.
+func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
+	f := newForm("pause")
+	reason := f.text("reason", cmp.Or(req.Reason, "paused by an operator"), 1, maxText)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return &api.PauseCollectorResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Pause(reason) })
+}
+
+// ResumeCollector undoes a pause, an alarm's too.
+func (s *Shard) ResumeCollector(ctx context.Context, _ *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	return &api.ResumeCollectorResponse{}, s.do(ctx, (*catalog.Tx).Resume)
+}
+
+// LoadFiller adds layers that have no objects.
+func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
+	f := newForm("filler")
+	parent := optional(f, "parent", req.Parent, ids.ParseLayer)
+	request := catalog.Request{Token: field(f, "token", req.Token, ids.ParseToken), Fingerprint: [8]byte([]byte("a filler"))}
+	if len(req.Layers) == 0 || len(req.Layers) > maxFiller {
+		f.reject("layers", "give 1 to %d", maxFiller)
+	}
+	batch := make([]catalog.Filler, len(req.Layers))
+	for i, l := range req.Layers {
+		if int(l.Back) > i || len(l.Sha256) != sha256.Size || l.Size < 0 || l.Size > maxLayerSize {
+			f.reject("layers", "entry %d needs a size, 32 bytes of sha256, and a back that stays in the request", i)
+			break
+		}
+		batch[i] = catalog.Filler{Back: int(l.Back), Size: l.Size, SHA256: [32]byte(l.Sha256), Publish: l.Publish}
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	first, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (uint64, error) {
+		return tx.LoadFiller(request, parent, batch, answer)
+	})
+	return &api.LoadFillerResponse{FirstSerial: first}, err
+}

@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// RegisterHost returns the holder for one boot of a host. It runs on shard 0.
+func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	f := newForm("register")
+	host, boot := f.text("host", req.Host, 1, maxName), f.text("boot_id", req.BootId, 1, maxName)
+	if f.err != nil {
+		return nil, f.err
+	}
+	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return tx.Register(host, boot) })
+	return &api.RegisterHostResponse{Holder: holder.String()}, err
+}
+
+// ListHolders lists the lives of a host, or of all hosts. It runs on shard 0.
+func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+	f := newForm("list")
+	host := f.text("host", req.Host, 0, maxName)
+	after := optional(f, "page_token", req.PageToken, ids.ParseHolder)
+	size := f.pageSize(req.PageSize)
+	if f.err != nil {
+		return nil, f.err
+	}
+	holders, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Holder, error) { return tx.Holders(host, after, size+1) })
+	if errors.Is(err, catalog.UnknownHolder) {
+		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
+	}
+	reply := &api.ListHoldersResponse{}
+	if len(holders) > size {
+		holders, reply.NextPageToken = holders[:size], holders[size-1].ID.String()
+	}
+	for _, h := range holders {
+		reply.Holders = append(reply.Holders, &api.Holder{Id: h.ID.String(), Host: h.Host, BootId: h.BootID, Fenced: h.Fenced})
+	}
+	return reply, err
+}
+
+// FenceHost records a fence on shard 0, and replies once every shard refuses
+// the holder (I9).
+func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+	f := newForm("fence")
+	holder, reason := field(f, "holder", req.Holder, ids.ParseHolder), f.text("reason", req.Reason, 0, maxText)
+	if f.err != nil {
+		return nil, f.err
+	}
+	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
+		if driving, err := tx.Fence(holder, reason); !driving {
+			return 0, err
+		}
+		return tx.State.Shards, nil
+	})
+	if err == nil && shards > 0 {
+		err = s.drive(ctx, holder.Number, shards, map[int]error{})
+	}
+	return &api.FenceHostResponse{}, err
+}
+
+// drive takes a fence to each shard that was on the list when it was recorded,
+// or later. One that is down does not keep it from the others, and is noted
+// in down so that the next fence need not wait for it.
+func (s *Shard) drive(ctx context.Context, holder uint32, shards int, down map[int]error) error {
+	var failed error
+	for shard := 1; shard < shards; shard++ {
+		if down[shard] == nil {
+			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder})
+		}
+		if down[shard] != nil {
+			failed = fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", shard, down[shard])
+		}
+	}
+	if failed != nil {
+		return failed
+	}
+	return s.do(ctx, func(tx *catalog.Tx) { tx.FenceDriven(holder) })
+}
+
+// RefuseHolder brings a fence to this shard.
+func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
+}
+
+// Chores returns the work that finishes fences, whoever started them, and
+// that keeps up with the list of shards. It does batch things in a step.
+func (s *Shard) Chores(batch int) []chore.Chore {
+	drain := chore.Chore{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
+		if view := s.Arbiter.Committed(); !view.Draining() {
+			return 100 * time.Millisecond, view.Err()
+		}
+		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
+	}}
+	if s.ID != 0 {
+		return []chore.Chore{drain, {Name: "count shards", Step: s.learnShards}}
+	}
+	return []chore.Chore{drain, {Name: "drive fences", Step: s.driveAll}}
+}
+
+func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {
+	view := s.Arbiter.Committed()
+	// The list is read after the fences, so it has every shard that they need.
+	holders, shards := view.Driving(maxPage), view.State().Shards
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	var failed error
+	down := map[int]error{}
+	for _, holder := range holders {
+		if err := s.drive(ctx, holder, shards, down); err != nil {
+			failed = err
+		}
+	}
+	return time.Second, failed
+}

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Pin grants a hold on a snapshot's head or on a sealed layer.
+func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	f := newForm("pin")
+	pin := catalog.Pin{
+		Snapshot: optional(f, "snapshot", req.GetSnapshot(), ids.ParseSnapshot),
+		Layer:    optional(f, "layer", req.GetLayer(), ids.ParseLayer),
+		Request:  f.request(req.Token, req.Holder),
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return s.pin(ctx, req.Holder, req.Presign, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
+}
+
+func (s *Shard) pin(ctx context.Context, holder string, sign bool, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
+	type pinned struct {
+		hold  catalog.Hold
+		chain []catalog.Layer
+	}
+	p, err := decide(ctx, s, func(tx *catalog.Tx) (p pinned, err error) {
+		if p.hold, err = grant(tx); err == nil && !p.hold.Released {
+			p.chain = tx.Chain(p.hold.Layer)
+		}
+		return p, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.PinResponse{Hold: holdReply(p.hold, holder), Chain: s.layersReply(p.chain)}
+	if sign {
+		err = presign(reply.Chain, p.chain, catalog.Sealed, s.Store.PresignGet)
+	}
+	return reply, err
+}
+
+// Release ends a hold.
+func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return s.release(ctx, req, (*catalog.Tx).Release)
+}
+
+func (s *Shard) release(ctx context.Context, req *api.ReleaseRequest, release func(*catalog.Tx, ids.Hold)) (*api.ReleaseResponse, error) {
+	f := newForm("release")
+	hold := field(f, "hold", req.Hold, ids.ParseHold)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
+}
+
+// ListShardHolds lists a holder's holds on this shard.
+func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
+	f, req := newForm("list"), shardReq.Request
+	holder := field(f, "holder", req.GetHolder(), ids.ParseHolder)
+	after := optional(f, "page_token", req.GetPageToken(), ids.ParseHold)
+	size := f.pageSize(req.GetPageSize())
+	if f.err != nil {
+		return nil, f.err
+	}
+	holds, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Hold, error) {
+		if !tx.Issued(holder) {
+			return nil, catalog.UnknownHolder
+		}
+		return tx.Holds(holder.Number, after.Serial, size+1), nil
+	})
+	reply := &api.ListHoldsResponse{}
+	if len(holds) > size {
+		holds, reply.NextPageToken = holds[:size], holds[size-1].ID.String()
+	}
+	for _, h := range holds {
+		reply.Holds = append(reply.Holds, holdReply(h, req.Holder))
+	}
+	return reply, err
+}

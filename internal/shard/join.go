@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Start must succeed before the shard gets any call. A new shard 0 starts the
+// list with this many shards. Any other new shard joins the list, then copies
+// the fences, and only then may grant (I9).
+func (s *Shard) Start(ctx context.Context, shards int) error {
+	ready, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.State.Ready, nil })
+	if ready || err != nil {
+		return err
+	}
+	if err := s.Store.RecordFounded(ctx, s.ID); err != nil {
+		return err
+	}
+	if s.ID == 0 {
+		secret := rand.Text()
+		return s.do(ctx, func(tx *catalog.Tx) { tx.Found(secret, shards) })
+	}
+	for after := uint32(0); ; {
+		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: after})
+		if err != nil {
+			return err
+		}
+		if len(page.Fenced) == 0 {
+			return s.do(ctx, func(tx *catalog.Tx) { tx.Join(string(page.Secret), int(page.Shards), page.HorizonUnixMs) })
+		}
+		if err := s.do(ctx, func(tx *catalog.Tx) {
+			for _, holder := range page.Fenced {
+				tx.Refuse(holder)
+			}
+		}); err != nil {
+			return err
+		}
+		after = page.Fenced[len(page.Fenced)-1]
+	}
+}
+
+// JoinShard lists a shard and returns a page of fences. It runs on shard 0.
+func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
+	if req.Shard >= ids.MaxShards {
+		return nil, api.Errorf(api.InvalidArgument, "shard: use less than %d", ids.MaxShards)
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.JoinShardResponse, error) {
+		tx.ListShard(ids.Shard(req.Shard))
+		return &api.JoinShardResponse{
+			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon,
+			Fenced: tx.Fenced(req.AfterHolder, maxPage),
+		}, nil
+	})
+}
+
+// CountShards returns the length of the list. It runs on shard 0.
+func (s *Shard) CountShards(ctx context.Context, _ *api.CountShardsRequest) (*api.CountShardsResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
+		return &api.CountShardsResponse{Shards: uint32(tx.State.Shards)}, nil
+	})
+}
+
+// learnShards lets this shard forward to those that joined after it.
+func (s *Shard) learnShards(ctx context.Context) (time.Duration, error) {
+	count, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{})
+	if err == nil {
+		err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.LearnShards(int(count.Shards)) })
+	}
+	return 5 * time.Second, err
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// verifyTimeout leaves a call time to decide when the store hangs.
+const verifyTimeout = 10 * time.Second
+
+// AddLayers stacks open layers here, or has the shard that was chosen do it.
+func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	add, err := parseAdd(req)
+	if err != nil {
+		return nil, err
+	}
+	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
+	if err != nil {
+		return nil, err
+	}
+	if added.Forwarded {
+		return s.Peers.AddForwarded(ctx, &api.AddForwardedRequest{Shard: uint32(added.To), Request: req})
+	}
+	return s.addedReply(req, added)
+}
+
+func parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
+	f := newForm("add")
+	add := catalog.Add{
+		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
+		Specs:   f.specs(req.GetLayers()),
+		Request: f.request(req.GetToken(), req.GetHolder()),
+	}
+	return add, f.err
+}
+
+func (s *Shard) addedReply(req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
+	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
+	if req.Presign && !added.Hold.Released {
+		err = presign(reply.Layers, added.Layers, catalog.Open, s.Store.PresignPut)
+	}
+	return reply, err
+}
+
+// Seal verifies a layer and its open ancestors, and makes them pinnable.
+func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
+	f := newForm("seal")
+	id := field(f, "layer", req.Layer, ids.ParseLayer)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return sealing(ctx, s, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
+		return &api.SealResponse{}, tx.Seal(id, verdicts)
+	})
+}
+
+// sealing asks the store about the open part of a chain, and then decides.
+// It decides even if the store has failed, because a retry must get its first
+// answer whatever has happened to the layer or the store since (I8).
+func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
+	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	verdicts, storeErr := s.Store.Verify(storeCtx, s.Arbiter.Committed().Unsealed(head))
+	result, err := decide(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
+		err = fmt.Errorf("%w: %v", err, storeErr)
+	}
+	return result, err
+}
+
+// GetLayer reads a layer in any state.
+func (s *Shard) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	f := newForm("get")
+	id := field(f, "layer", req.Layer, ids.ParseLayer)
+	if f.err != nil {
+		return nil, f.err
+	}
+	layer, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Layer, error) { return tx.Layer(id) })
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetLayerResponse{Layer: s.layerReply(layer)}, nil
+}

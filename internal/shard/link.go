@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// AddForwarded stacks layers under a link to their parent, or as a new chain.
+func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	add, err := parseAdd(req.Request)
+	if err != nil {
+		return nil, err
+	}
+	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
+		return tx.AddForwarded(add, answer)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.addedReply(req.Request, added)
+}
+
+// linking decides a request that may need a link. Each time the decision
+// names a pending link, it makes that link's pin, and decides again.
+func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.LinkAnswer) (T, error)) (T, error) {
+	const attempts = 4 // more than two only if links die under the request
+	var last catalog.LinkAnswer
+	for attempt := 1; ; attempt++ {
+		answer := last
+		result, err := decide(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
+		need, pending := errors.AsType[catalog.NeedLink](err)
+		if !pending || attempt == attempts {
+			return result, err
+		}
+		if last, err = s.askForLink(ctx, need.LinkPin); err != nil {
+			// The link's own reason must not pass for the request's.
+			return result, fmt.Errorf("linking to %v: %v", need.Parent, err)
+		}
+	}
+}
+
+func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.LinkAnswer, error) {
+	answer := catalog.LinkAnswer{Token: pin.Token}
+	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
+	switch api.ReasonOf(err) {
+	case "":
+	case api.LayerCondemned, api.NotFound:
+		answer.ParentGone = true
+		return answer, nil
+	case api.TokenExpired:
+		return answer, nil
+	default:
+		return answer, err
+	}
+	f := newForm("chain")
+	for _, l := range pinned.Chain {
+		answer.Chain = append(answer.Chain, catalog.Layer{
+			ID:   field(f, "id", l.Id, ids.ParseLayer),
+			Spec: f.specs([]*api.LayerSpec{l.Spec})[0],
+		})
+	}
+	return answer, f.err
+}
+
+// PinForLink grants the hold of another shard's link.
+func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	f := newForm("link")
+	pin := catalog.LinkPin{Parent: field(f, "layer", req.Layer, ids.ParseLayer), Token: field(f, "token", req.Token, ids.ParseToken)}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return s.pin(ctx, "", false, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.PinForLink(pin) })
+}
+
+// ReleaseLink ends the hold of another shard's link.
+func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return s.release(ctx, req, (*catalog.Tx).ReleaseLink)
+}
+
+// SettleForwards returns the tokens that this shard will never answer for.
+func (s *Shard) SettleForwards(ctx context.Context, req *api.SettleForwardsRequest) (*api.SettleForwardsResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleForwardsResponse, error) {
+		reply := &api.SettleForwardsResponse{}
+		for _, token := range req.Tokens {
+			if len(token) == len(ids.Token{}) && tx.Settled(ids.Token(token)) {
+				reply.Settled = append(reply.Settled, token)
+			}
+		}
+		return reply, nil
+	})
+}

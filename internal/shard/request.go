@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The limits on a request. docs/api.md repeats them.
+const (
+	maxKind      = 64
+	maxName      = 255 // of a host, a boot, a namespace or a label
+	maxText      = 1024
+	maxLabels    = 32
+	maxLayerSize = 5 << 30 // the most that one PUT can carry
+	maxFiller    = 10_000
+
+	defaultPage, maxPage = 100, 1000
+	defaultNamespace     = "default"
+)
+
+// A form checks the fields of a request, keeps the first mistake, and gathers
+// the fingerprint of the fields that it has seen.
+type form struct {
+	err  error
+	seen []byte
+}
+
+func newForm(call string) *form { return &form{seen: append(make([]byte, 0, 128), call...)} }
+
+func (f *form) reject(field string, format string, args ...any) {
+	if f.err == nil {
+		f.err = api.Errorf(api.InvalidArgument, "%s: %s", field, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *form) see(value string) {
+	f.seen = append(binary.AppendUvarint(f.seen, uint64(len(value))), value...)
+}
+
+func field[T any](f *form, name, value string, parse func(string) (T, error)) T {
+	f.see(value)
+	parsed, err := parse(value)
+	if err != nil {
+		f.reject(name, "%v", err)
+	}
+	return parsed
+}
+
+// optional is field for one that may be empty, and is then zero.
+func optional[T any](f *form, name, value string, parse func(string) (T, error)) (parsed T) {
+	if value == "" {
+		f.see(value)
+		return parsed
+	}
+	return field(f, name, value, parse)
+}
+
+// text refuses a zero byte, because that ends a name in a key.
+func (f *form) text(name, value string, least, most int) string {
+	f.see(value)
+	if len(value) < least || len(value) > most || strings.ContainsRune(value, 0) {
+		f.reject(name, "use %d to %d bytes, none of them zero", least, most)
+	}
+	return value
+}
+
+func (f *form) namespace(value string) string {
+	if value == "" {
+		value = defaultNamespace
+	}
+	return f.text("namespace", value, 1, maxName)
+}
+
+func (f *form) labels(labels map[string]string) []catalog.Label {
+	if len(labels) > maxLabels {
+		f.reject("labels", "use at most %d", maxLabels)
+	}
+	var sorted []catalog.Label
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		sorted = append(sorted, catalog.Label{
+			Name:  f.text("labels: a name", name, 1, maxName),
+			Value: f.text("labels: a value", labels[name], 0, maxText),
+		})
+	}
+	return sorted
+}
+
+func (f *form) specs(layers []*api.LayerSpec) []catalog.Spec {
+	if len(layers) == 0 {
+		f.reject("layers", "give at least one")
+	}
+	specs := make([]catalog.Spec, len(layers))
+	for i, l := range layers {
+		specs[i] = catalog.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
+		if l.GetSize() < 0 || l.GetSize() > maxLayerSize {
+			f.reject("layers.size", "use 0 to %d bytes", int64(maxLayerSize))
+		}
+		sum, err := hex.DecodeString(l.GetSha256())
+		if err != nil || len(sum) != sha256.Size {
+			f.reject("layers.sha256", "give the object's SHA-256 as 64 hex digits")
+		}
+		copy(specs[i].SHA256[:], sum)
+		f.seen = append(binary.AppendVarint(f.seen, l.GetSize()), sum...)
+	}
+	return specs
+}
+
+func (f *form) pageSize(size int32) int {
+	if size < 0 {
+		f.reject("page_size", "use 0 for the default, or up to %d", maxPage)
+	}
+	if size == 0 {
+		return defaultPage
+	}
+	return min(int(size), maxPage)
+}
+
+// PageSize returns how many items a listing's page_size asks for.
+func PageSize(asked int32) (int, error) {
+	var f form
+	size := f.pageSize(asked)
+	return size, f.err
+}
+
+// request comes last, so that the fingerprint covers every other field.
+func (f *form) request(token, holder string) catalog.Request {
+	req := catalog.Request{Holder: field(f, "holder", holder, ids.ParseHolder)}
+	sum := sha256.Sum256(f.seen)
+	req.Fingerprint = [8]byte(sum[:])
+	req.Token = field(f, "token", token, ids.ParseToken)
+	return req
+}

@@ -1,0 +1,70 @@
+// Package shard answers the calls that one shard decides. It checks requests,
+// and takes the steps that must happen outside the arbiter's order: asking the
+// store, and asking other shards. Like the collector it starts no goroutine.
+package shard
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// Store is the part of store.Layers that answering calls takes. It cannot delete.
+type Store interface {
+	Key(id ids.Layer) string
+	PresignPut(layer catalog.Layer) (store.Transfer, error)
+	PresignGet(layer catalog.Layer) (store.Transfer, error)
+	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	RecordFounded(ctx context.Context, shard ids.Shard) error
+}
+
+// A Shard works for one epoch. Its methods have the names and meanings of the
+// API's calls, and expect to get only calls that were routed to this shard.
+// Their errors become the API's through Explain.
+type Shard struct {
+	ID      ids.Shard
+	Arbiter arbiter.Arbiter
+	Store   Store
+	Peers   api.PeerServiceClient
+}
+
+func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, f)
+}
+
+func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
+	return s.Arbiter.Do(ctx, arbiter.Grant, f)
+}
+
+var reasons = map[catalog.Refusal]api.Reason{
+	catalog.TokenMismatch:   api.TokenMismatch,
+	catalog.TokenExpired:    api.TokenExpired,
+	catalog.LayerCondemned:  api.LayerCondemned,
+	catalog.LayerNotSealed:  api.LayerNotSealed,
+	catalog.ChainTooDeep:    api.ChainTooDeep,
+	catalog.HolderFenced:    api.HolderFenced,
+	catalog.UnknownHolder:   api.NotFound,
+	catalog.UnknownLayer:    api.NotFound,
+	catalog.UnknownSnapshot: api.NotFound,
+	catalog.SnapshotDeleted: api.SnapshotDeleted,
+}
+
+// Explain gives an error its reason. What is not known to be final is
+// unavailable, which leaves the outcome open.
+func Explain(err error) error {
+	if _, stated := api.StatedReason(err); stated || err == nil {
+		return err
+	}
+	reason := api.Unavailable
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		reason = reasons[refusal]
+	} else if errors.Is(err, arbiter.ErrOverloaded) {
+		reason = api.Overloaded
+	}
+	return api.Errorf(reason, "%v", err)
+}
