@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +18,10 @@ import (
 
 // sumAttribute holds an object's SHA-256. It is small enough to fit in the inode.
 const sumAttribute = "user.sha256"
+
+// stagingDirs is how many directories new files are spread over. The kernel
+// locks a directory while it finds an inode for a file, which can take long.
+const stagingDirs = 64
 
 // files keeps each object as a file. Three rules make it safe in a power cut:
 //
@@ -43,8 +46,13 @@ type files struct {
 
 func openFiles(dir, bucket string, sync func(*os.File) error) (*files, error) {
 	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), sync: sync, seed: maphash.MakeSeed()}
-	if err := errors.Join(os.RemoveAll(f.staging), os.Mkdir(f.staging, 0o700), os.MkdirAll(f.bucket, 0o755)); err != nil {
+	if err := errors.Join(os.RemoveAll(f.staging), os.MkdirAll(f.bucket, 0o755)); err != nil {
 		return nil, err
+	}
+	for i := range stagingDirs {
+		if err := os.MkdirAll(fmt.Sprint(f.staging, "/", i), 0o700); err != nil {
+			return nil, err
+		}
 	}
 	// The directories above the bucket may be new too. One that we may not read is not.
 	for d := f.bucket; d != "/"; {
@@ -77,15 +85,13 @@ func openFile(path string, flags int) (*os.File, error) {
 // put stores what body gives, if accept agrees with its size and checksum.
 // Unless it may replace an object, it fails with fs.ErrExist if there is one.
 func (f *files) put(key string, body io.Reader, replace bool, accept func(size int64, sum []byte) error) error {
-	staged := f.staging + "/" + strconv.FormatUint(f.serial.Add(1), 36)
-	err := f.stage(staged, body, accept)
-	if err == nil {
-		err = f.publish(staged, key, replace)
+	serial := f.serial.Add(1)
+	staged := fmt.Sprint(f.staging, "/", serial%stagingDirs, "/", serial)
+	defer unix.Unlink(staged) // the next start removes whatever is left
+	if err := f.stage(staged, body, accept); err != nil {
+		return err
 	}
-	if err != nil {
-		_ = os.Remove(staged) // the next start removes whatever is left
-	}
-	return err
+	return f.publish(staged, key, replace)
 }
 
 var buffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
@@ -118,16 +124,18 @@ func (f *files) publish(staged, key string, replace bool) error {
 	lock.Lock()
 	defer lock.Unlock()
 
-	path, flags := f.path(key), uint(unix.RENAME_NOREPLACE)
+	// Renames between directories share one lock for the whole file system. Links do not.
+	name := unix.Link
 	if replace {
-		flags = 0
+		name = unix.Rename
 	}
+	path := f.path(key)
 	dir := filepath.Dir(path)
-	err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, path, flags)
+	err := name(staged, path)
 	if err == unix.ENOENT {
 		f.settled.Delete(dir) // in case someone removed it by hand
 		if err = os.MkdirAll(dir, 0o755); err == nil {
-			err = unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, path, flags)
+			err = name(staged, path)
 		}
 	}
 	switch err {

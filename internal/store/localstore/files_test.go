@@ -189,9 +189,9 @@ func TestARefusedPutLeavesNothing(t *testing.T) {
 	if err := f.put("key", strings.NewReader("bytes"), false, func(int64, []byte) error { return refusal }); err != refusal {
 		t.Fatalf("got %v, want the refusal", err)
 	}
-	for _, dir := range []string{f.bucket, f.staging} {
-		if left, err := os.ReadDir(dir); err != nil || len(left) > 0 {
-			t.Errorf("%s has %v (%v)", dir, left, err)
+	for _, pattern := range []string{f.bucket + "/*", f.staging + "/*/*"} {
+		if left, err := filepath.Glob(pattern); err != nil || len(left) > 0 {
+			t.Errorf("%v is left (%v)", left, err)
 		}
 	}
 }
