@@ -97,7 +97,7 @@ func start(t *testing.T) (*fake, *client.Client, *client.Host) {
 }
 
 func (f *fake) listen(t *testing.T, node int, serve http.Handler) *httptest.Server {
-	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := path.Base(r.URL.Path)
 		if node < 0 {
 			name = r.Method
@@ -113,10 +113,6 @@ func (f *fake) listen(t *testing.T, node int, serve http.Handler) *httptest.Serv
 			serve.ServeHTTP(w, r)
 		}
 	}))
-	s.Config.Protocols = new(http.Protocols)
-	s.Config.Protocols.SetHTTP1(true)
-	s.Config.Protocols.SetUnencryptedHTTP2(true)
-	s.Start()
 	t.Cleanup(func() { s.CloseClientConnections(); s.Close() })
 	return s
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
@@ -141,6 +143,33 @@ func TestSlowClusterGetsNoRepeats(t *testing.T) {
 				t.Fatalf("the pin was sent %d times", n)
 			}
 		})
+	}
+}
+
+func TestStalledCallsAreBoundedAndHoldUpNoOthers(t *testing.T) {
+	f, c, host := start(t)
+	thaw := make(chan struct{})
+	f.inject(func(r request) bool {
+		if r.name == "Publish" {
+			<-thaw
+		}
+		return false
+	})
+	const calls, bound = 600, 512
+	var group errgroup.Group
+	for range calls {
+		group.Go(func() error {
+			_, err := c.Raw().Publish(patient(t), &api.PublishRequest{Head: "l0-fake"})
+			return err
+		})
+	}
+	eventually(t, "the lane is full", func() bool { return f.count("Publish") >= bound })
+	_, err := host.Pin(patient(t), snapshot)
+	stalled := f.count("Publish")
+	close(thaw)
+	check(t, errors.Join(err, group.Wait()))
+	if stalled != bound {
+		t.Fatalf("%d calls were under way at once", stalled)
 	}
 }
 

@@ -16,6 +16,7 @@ var (
 // A target says where a call belongs.
 type target struct {
 	shard int  // negative if any node is as good as another
+	store bool // it waits for the store, and must not hold up calls that do not
 	long  bool // it may run for minutes, so the watch leaves it alone
 }
 
@@ -30,6 +31,11 @@ func shardOf(id string) target {
 		return target{shard: int(shard)}
 	}
 	return anyShard
+}
+
+func (t target) withStore() target {
+	t.store = true
+	return t
 }
 
 func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
@@ -61,7 +67,7 @@ func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()), (*node).Seal, req)
+	return call(ctx, r, shardOf(req.GetLayer()).withStore(), (*node).Seal, req)
 }
 
 func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
@@ -69,7 +75,7 @@ func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.G
 }
 
 func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	return call(ctx, r, shardOf(req.GetHead()), (*node).Publish, req)
+	return call(ctx, r, shardOf(req.GetHead()).withStore(), (*node).Publish, req)
 }
 
 func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {

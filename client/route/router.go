@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
@@ -26,12 +27,18 @@ import (
 // ErrClosed is the cause of a call that came after Close or was cut short by it.
 var ErrClosed = errors.New("the client is closed")
 
+// laneWidth bounds the attempts under way for one target. Each takes a
+// connection, so without it a short stall would use up the host's ports. The
+// bound is not for each node, because then one shard could hold up the others.
+const laneWidth = 512
+
 // A Router is a client of both services. It is safe for concurrent use.
 type Router struct {
 	http  *http.Client
 	seeds []string
 	life  context.Context
 	stop  context.CancelFunc
+	lanes sync.Map // target → *semaphore.Weighted
 
 	mu      sync.Mutex
 	known   map[string]*node // by URL
@@ -58,6 +65,7 @@ type attempt struct {
 	context.Context
 	cancel context.CancelCauseFunc
 	entry  *list.Element
+	lane   *semaphore.Weighted
 
 	target
 	node     *node
@@ -121,18 +129,15 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 	return r, nil
 }
 
-// defaultHTTP speaks HTTP/2, so that calls which pile up behind one stalled
-// shard cost streams and not connections.
+// defaultHTTP does not offer HTTP/2, which in Go takes over twice the CPU for
+// a small call (journal/sdk-retries.md).
 func defaultHTTP() *http.Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{Transport: &http.Transport{
-		Protocols:          &protocols,
-		DialContext:        (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		DisableCompression: true,
-		IdleConnTimeout:    90 * time.Second,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 20 * time.Second},
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 8 * laneWidth,
+		IdleConnTimeout:     90 * time.Second,
 	}}
 }
 
@@ -153,10 +158,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 	var failed *node
 	var last error
 	patience := firstPatience
-	for ctx.Err() == nil {
-		a := r.begin(ctx, to, failed, patience)
-		if a == nil {
-			return nil, unanswered(ErrClosed, last)
+	for {
+		a, err := r.begin(ctx, to, failed, patience)
+		if err != nil {
+			return nil, unanswered(err, last)
 		}
 		a.request = any(req).(proto.Message)
 		resp, err := method(a.node, a, req)
@@ -182,33 +187,43 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 		if failed = a.node; refused != nil && refused.Reason == api.Overloaded {
 			failed = nil
 		}
-		_ = pause.Wait(ctx) // the loop's condition sees the error
+		if err := pause.Wait(ctx); err != nil {
+			return nil, unanswered(err, last)
+		}
 	}
-	return nil, unanswered(ctx.Err(), last)
 }
 
-// begin picks a node for an attempt and shows the attempt to the watch. It
-// returns nil after Close.
-func (r *Router) begin(ctx context.Context, to target, failed *node, patience time.Duration) *attempt {
-	a := &attempt{target: to, started: time.Now(), patience: patience}
-	a.Context, a.cancel = context.WithCancelCause(ctx)
+// begin waits for room in the target's lane, picks a node, and shows the
+// attempt to the watch.
+func (r *Router) begin(ctx context.Context, to target, failed *node, patience time.Duration) (*attempt, error) {
+	lane, found := r.lanes.Load(to)
+	if !found {
+		lane, _ = r.lanes.LoadOrStore(to, semaphore.NewWeighted(laneWidth))
+	}
+	a := &attempt{target: to, patience: patience, lane: lane.(*semaphore.Weighted)}
+	if err := a.lane.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
-		a.cancel(ErrClosed)
-		return nil
+		a.lane.Release(1)
+		return nil, ErrClosed
 	}
+	a.Context, a.cancel = context.WithCancelCause(ctx)
+	a.started = time.Now()
 	a.leader = r.leaders[to.shard]
 	if a.node = a.leader; a.node == nil || a.node.down || a.node == failed {
 		a.node = r.other(failed)
 	}
 	a.entry = r.waiting.PushBack(a)
-	return a
+	return a, nil
 }
 
 // end learns what it can from an attempt.
 func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	a.cancel(nil)
+	defer a.lane.Release(1)
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
