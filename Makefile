@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build test lint model generate system-packages clean help
+.PHONY: build test lint model power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -20,11 +20,14 @@ test: system-packages lint model ## Run the linters, the models, and all tests w
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet ./...
-	.tools/staticcheck ./...
+	go vet -tags powercut ./...
+	.tools/staticcheck -tags powercut ./...
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces
 	go test $(if $(V),-v) ./model
+
+power-cut: ## Cut the power under the local store, on loop devices (needs root and e2fsprogs)
+	go test -tags powercut -count=1 -v -run PowerCut ./internal/store/localstore
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
 	cd api && ../.tools/buf generate

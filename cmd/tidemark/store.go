@@ -1,6 +1,8 @@
 package main
 
 import (
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/config"
@@ -28,6 +30,8 @@ The file has five keys:
 			if err != nil {
 				return err
 			}
+			// The heap is small and each request makes much garbage.
+			debug.SetGCPercent(800)
 			return localstore.Serve(cmd.Context(), settings)
 		},
 	}

@@ -21,7 +21,7 @@ const sumAttribute = "user.sha256"
 
 // stagingDirs is how many directories new files are spread over. The kernel
 // locks a directory while it finds an inode for a file, which can take long.
-const stagingDirs = 64
+const stagingDirs = 16
 
 // files keeps each object as a file. Three rules make it safe in a power cut:
 //
@@ -46,11 +46,12 @@ type files struct {
 
 func openFiles(dir, bucket string, sync func(*os.File) error) (*files, error) {
 	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), sync: sync, seed: maphash.MakeSeed()}
-	if err := errors.Join(os.RemoveAll(f.staging), os.MkdirAll(f.bucket, 0o755)); err != nil {
+	if err := errors.Join(os.RemoveAll(f.staging), os.Mkdir(f.staging, 0o700), os.MkdirAll(f.bucket, 0o755)); err != nil {
 		return nil, err
 	}
+	scatterSubdirs(f.staging)
 	for i := range stagingDirs {
-		if err := os.MkdirAll(fmt.Sprint(f.staging, "/", i), 0o700); err != nil {
+		if err := os.Mkdir(fmt.Sprint(f.staging, "/", i), 0o700); err != nil {
 			return nil, err
 		}
 	}
@@ -62,6 +63,21 @@ func openFiles(dir, bucket string, sync func(*os.File) error) (*files, error) {
 		}
 	}
 	return f, nil
+}
+
+// scatterSubdirs asks ext4 to put a directory's subdirectories, and so their
+// files' inodes, far apart. Without a journal, it passes over every lately
+// freed inode nearby to find one for a new file. It is only a hint.
+func scatterSubdirs(path string) {
+	const topDir = 0x00020000 // FS_TOPDIR_FL, which is chattr +T
+	dir, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	if flags, err := unix.IoctlGetUint32(int(dir.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(int(dir.Fd()), unix.FS_IOC_SETFLAGS, int(flags|topDir))
+	}
 }
 
 func (f *files) path(key string) string { return f.bucket + "/" + key }
