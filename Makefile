@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build test lint model power-cut generate system-packages clean help
+.PHONY: build test lint model fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -28,6 +28,11 @@ model: ## Check the protocol's models exhaustively; V=1 prints the traces
 
 power-cut: ## Cut the power under the local store, on loop devices (needs root and e2fsprogs)
 	go test -tags powercut -count=1 -v -run PowerCut ./internal/store/localstore
+
+FUZZTIME ?= 30s
+fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
+	@git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | sed 's|/[^/]*:func||' | while read -r dir name; do \
+		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) "./$$dir" || exit 1; done
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
 	cd api && ../.tools/buf generate

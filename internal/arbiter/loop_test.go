@@ -1,0 +1,118 @@
+package arbiter
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+)
+
+// gated is a shard whose commits land at once, and say so when the test lets them.
+type gated struct {
+	*memory.Shard
+	outcomes chan error
+	commits  atomic.Int32
+}
+
+func (g *gated) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	g.commits.Add(1)
+	wait := g.Shard.Commit(guard, batch)
+	return func() error { return errors.Join(wait(), <-g.outcomes) }
+}
+
+func startLoop(t *testing.T) (*Loop, *gated) {
+	rows := &gated{Shard: memory.New(), outcomes: make(chan error)}
+	order, err := Begin(t.Context(), rows, Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	loop := NewLoop(order)
+	go loop.Run(t.Context())
+	t.Cleanup(func() { close(rows.outcomes) })
+	return loop, rows
+}
+
+// ask starts n decisions that only read, and returns where their answers go.
+func ask(t *testing.T, loop *Loop, n int) chan error {
+	answers := make(chan error, n)
+	for range n {
+		go func() { answers <- loop.Do(t.Context(), Grant, func(*catalog.Tx) {}) }()
+	}
+	synctest.Wait()
+	return answers
+}
+
+func TestNoAnswerLeavesBeforeItsGroupCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		answers := ask(t, loop, 100)
+		if len(answers) > 0 {
+			t.Fatalf("%d answers left before any commit", len(answers))
+		}
+		for len(answers) < 100 {
+			rows.outcomes <- nil
+			synctest.Wait()
+		}
+		if n := rows.commits.Load(); n > maxInFlight+1 {
+			t.Errorf("100 decisions took %d commits", n)
+		}
+	})
+}
+
+func TestAnUnknownOutcomeEndsTheEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		answers := ask(t, loop, 10)
+		rows.outcomes <- context.DeadlineExceeded
+		later := ask(t, loop, 1)
+		for range 10 {
+			if err := <-answers; !errors.Is(err, ErrEnded) {
+				t.Errorf("a decision of the epoch got %v", err)
+			}
+		}
+		if err := <-later; !errors.Is(err, ErrEnded) {
+			t.Errorf("a later decision got %v", err)
+		}
+	})
+}
+
+func TestADeposedArbiterCannotAnswerARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		_, _ = rows.Begin(t.Context())
+		answers := ask(t, loop, 1)
+		rows.outcomes <- nil
+		if err := <-answers; !errors.Is(err, ErrEnded) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestOverloadIsRefusedAndDoesNotStarveTheCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		for range maxInFlight {
+			ask(t, loop, 1)
+		}
+		ask(t, loop, maxDecisions)
+		ask(t, loop, maxQueued)
+		if err := <-ask(t, loop, 1); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("a grant behind a full queue got %v", err)
+		}
+		var collector sync.WaitGroup
+		collector.Go(func() { _ = loop.Do(t.Context(), Background, func(*catalog.Tx) {}) })
+		synctest.Wait()
+		for range maxInFlight + 1 { // and no more: grants are still queued
+			rows.outcomes <- nil
+		}
+		collector.Wait()
+	})
+}

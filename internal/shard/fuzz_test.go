@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// fullStore has every object.
+type fullStore struct{ ids.Repository }
+
+func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (fullStore) RecordFounded(context.Context, ids.Shard) error   { return nil }
+
+func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = true
+	}
+	return verdicts, nil
+}
+
+// stopped makes every run issue the same IDs, so that a corpus stays useful.
+type stopped struct{ clock.System }
+
+func (*stopped) Wall() time.Time { return time.UnixMilli(1 << 41) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// newShard returns a shard with one snapshot, and a valid request of each kind.
+func newShard(ctx context.Context) (*Shard, []proto.Message) {
+	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Clock: &stopped{}, TokenWindow: time.Hour})))
+	go loop.Run(ctx)
+	s := &Shard{Arbiter: loop, Store: fullStore{"r"}}
+	must(0, s.do(ctx, func(tx *catalog.Tx) { tx.Found("secret", 1) }))
+	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
+	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
+	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
+	hold := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: token(1), Holder: holder, Layers: specs})).Hold
+	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(2), Holder: holder, Head: hold.Layer})).Snapshot.Id
+	return s, []proto.Message{
+		&api.PinRequest{Token: token(3), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot}, Presign: true},
+		&api.AddLayersRequest{Token: token(3), Holder: holder, Parent: hold.Layer, Layers: specs},
+		&api.PublishRequest{Token: token(3), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}},
+		&api.ReleaseRequest{Hold: hold.Id},
+		&api.DeleteSnapshotRequest{Snapshot: snapshot},
+		&api.FenceHostRequest{Holder: holder},
+		&api.ListHoldersRequest{Host: "h", PageToken: holder},
+		&api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: holder, PageSize: 1}},
+		&api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{PageToken: snapshot}},
+		&api.LoadFillerRequest{Token: token(3), Parent: hold.Layer, Layers: []*api.Filler{{Sha256: make([]byte, 32), Publish: true}}},
+	}
+}
+
+// try reads data as a call's request, and makes the call.
+func try[Req, Reply any](t *testing.T, data []byte, call func(context.Context, *Req) (*Reply, error)) {
+	req := new(Req)
+	if proto.Unmarshal(data, any(req).(proto.Message)) != nil {
+		return
+	}
+	_, err := call(t.Context(), req)
+	if api.ReasonOf(Explain(err)).Retryable() && !strings.Contains(err.Error(), catalog.ErrFutureToken.Error()) {
+		t.Errorf("%T %v got no final answer: %v", req, req, err)
+	}
+}
+
+// FuzzRequests checks that any request gets a final answer, and leaves the rows consistent.
+func FuzzRequests(f *testing.F) {
+	_, valid := newShard(f.Context())
+	for _, req := range valid {
+		f.Add(must(proto.Marshal(req)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, _ := newShard(t.Context())
+		try(t, data, s.Pin)
+		try(t, data, s.AddLayers)
+		try(t, data, s.Publish)
+		try(t, data, s.Seal)
+		try(t, data, s.GetLayer)
+		try(t, data, s.GetSnapshot)
+		try(t, data, s.Release)
+		try(t, data, s.DeleteSnapshot)
+		try(t, data, s.RegisterHost)
+		try(t, data, s.FenceHost)
+		try(t, data, s.ListHolders)
+		try(t, data, s.ListShardHolds)
+		try(t, data, s.ListShardSnapshots)
+		try(t, data, s.LoadFiller)
+		view := s.Arbiter.Committed()
+		if suspects, _ := view.AuditPage(nil, 1<<20); len(suspects) > 0 {
+			t.Error(view.Audit(suspects[0]))
+		}
+	})
+}
