@@ -6,9 +6,11 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -48,6 +50,10 @@ starts it again.`,
 }
 
 func runUp(ctx context.Context, o local.Options, out io.Writer) error {
+	// A local cluster is small, and somebody is watching it.
+	o.Configure = func(_ int, c *config.Node) {
+		c.Collector.MarkRest, c.Collector.ReconcileRest = 10*time.Second, 10*time.Second
+	}
 	cluster, err := local.Start(ctx, o)
 	if ctx.Err() != nil && err != nil {
 		return nil // interrupted, and Start has stopped what it started
