@@ -1,0 +1,31 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/node"
+)
+
+func init() {
+	var path string
+	cmd := &cobra.Command{
+		Use:     "serve --config FILE",
+		Short:   "Run one node of a cluster",
+		Long:    "Run one node until it gets SIGINT or SIGTERM. docs/configuration.md describes the file.",
+		Example: "  tidemark serve --config /etc/tidemark/node.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := config.Load(path)
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "tidemark.toml", "the node's configuration `file`")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,173 @@
+// Package cluster makes the decisions about replicas: when one may start,
+// where they live and which of them leads. Each is a function of a View, with
+// no I/O and no clock. Package gossip supplies the views, and
+// docs/replication.md explains the rules.
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Position is the end of a log.
+type Position struct {
+	Term, Index uint64
+}
+
+// Before reports whether q is the more advanced log, as Raft's elections do.
+func (p Position) Before(q Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+}
+
+// The high bits of a term count a shard's forced starts, so that whatever
+// follows one outranks all that the absent replicas can have done.
+const eraShift = 32
+
+// Era returns how many forced starts came before a term.
+func Era(term uint64) uint64 { return term >> eraShift }
+
+// NextEra returns the first term of the era after that of term.
+func NextEra(term uint64) uint64 { return (Era(term) + 1) << eraShift }
+
+// Members is a shard's list of replicas, from replica ID to node URL. Its maps
+// are never changed once it is shared.
+type Members struct {
+	Era uint64 `json:",omitempty"`
+	// Version is the log index of the last change. It is 0 in a charter, which
+	// is the list that a shard is to be founded with.
+	Version  uint64
+	Voters   map[uint64]string
+	Learners map[uint64]string `json:",omitempty"`
+}
+
+// Founding replicas have the IDs 1, 2, 3 and so on, below firstJoiner.
+const firstJoiner = 100
+
+// Charter returns the list that founds a shard on these nodes.
+func Charter(urls []string) Members {
+	m := Members{Voters: map[uint64]string{}}
+	for i, url := range urls {
+		m.Voters[uint64(i+1)] = url
+	}
+	return m
+}
+
+// Joined reports whether a replica was added after its shard was founded.
+func Joined(id uint64) bool { return id >= firstJoiner }
+
+// NextID returns an ID that no replica of the shard has ever had.
+func (m Members) NextID() uint64 { return m.Era<<eraShift + firstJoiner + m.Version }
+
+// Supersedes reports whether m is a later list than old.
+func (m Members) Supersedes(old Members) bool {
+	if len(old.Voters) == 0 {
+		return len(m.Voters) > 0
+	}
+	return Position{old.Era, old.Version}.Before(Position{m.Era, m.Version})
+}
+
+// At returns the ID of a node's replica, or 0.
+func (m Members) At(url string) uint64 {
+	for _, list := range []map[uint64]string{m.Voters, m.Learners} {
+		for id, at := range list {
+			if at == url {
+				return id
+			}
+		}
+	}
+	return 0
+}
+
+func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
+
+// A State is what a replica is doing.
+type State string
+
+// Only a running replica votes, acknowledges or answers.
+const (
+	Opening State = "opening" // it does not know yet what its disk holds
+	Waiting State = "waiting" // at the start gate
+	Damaged State = "damaged" // at the start gate, and its data cannot be used
+	Running State = "running"
+)
+
+// A Replica is what a node says about one of its replicas.
+type Replica struct {
+	ID    uint64
+	State State
+	Why   string `json:",omitempty"` // it does not run
+
+	Term    uint64
+	Log     Position
+	Commit  uint64 // the highest index that it knows to be committed
+	Version uint64 // of the last member list that it knows to be committed
+	// Promoting is the node that gets a vote if the rest of its log commits.
+	Promoting string `json:",omitempty"`
+
+	Leads  bool `json:",omitempty"`
+	Ready  bool `json:",omitempty"` // it has kept up with the leader for a while
+	Digest Digest
+}
+
+// A Digest is the checksum of one range of rows at one log index.
+type Digest struct {
+	Index, Sum uint64
+}
+
+// A Report is what a node says about itself.
+type Report struct {
+	URL              string
+	Shards, Replicas int  // from its configuration
+	Full             bool `json:",omitempty"` // its disk is
+	Hosted           map[ids.Shard]Replica
+	// Members has the latest committed list that it has heard of, for every shard.
+	Members map[ids.Shard]Members
+}
+
+// A Node is what is known of one node.
+type Node struct {
+	Report
+	Asked  time.Time     // when Report was asked for; zero if there is none
+	Live   bool          // it answered the last time that it was asked
+	Silent time.Duration // how long it has failed to; 0 until it first fails
+}
+
+// A View is one node's knowledge of the cluster, itself included.
+type View struct {
+	Nodes   map[string]Node
+	Members map[ids.Shard]Members
+}
+
+// replica returns what a live node says about the replica with this ID. It is
+// the zero value if the node is silent, or has nothing of that replica.
+func (v View) replica(shard ids.Shard, id uint64, url string) Replica {
+	if node := v.Nodes[url]; node.Live && node.Hosted[shard].ID == id {
+		return node.Hosted[shard]
+	}
+	return Replica{}
+}
+
+// Leader returns the live node that leads a shard in the highest term, or "".
+func (v View) Leader(shard ids.Shard) (url string, term uint64) {
+	for at, node := range v.Nodes {
+		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Era(r.Term) >= v.Members[shard].Era {
+			url, term = at, r.Term
+		}
+	}
+	return url, term
+}
+
+// Wanted returns the highest numbers of shards and replicas that any node is
+// configured with, so that a rolling change takes effect once.
+func (v View) Wanted() (shards, replicas int) {
+	for _, node := range v.Nodes {
+		if node.Live {
+			shards, replicas = max(shards, node.Shards), max(replicas, node.Replicas)
+		}
+	}
+	return shards, replicas
+}

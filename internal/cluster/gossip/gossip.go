@@ -1,0 +1,294 @@
+// Package gossip keeps a node's view of the cluster. Each node holds a request
+// open at every other, which is answered as soon as something changes there.
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Path is where a node serves its report.
+const Path = "/cluster/report"
+
+const (
+	refresh  = 500 * time.Millisecond // a report is sent this often even if nothing changed
+	patience = 2 * time.Second        // a node that takes longer is silent
+	rest     = 20 * time.Millisecond  // between two requests, so that changes come in bunches
+	maxRest  = 200 * time.Millisecond // likewise, when they fail
+)
+
+// Options configure Peers.
+type Options struct {
+	Self     Caller
+	Founders []string
+	File     string // keeps what was heard across restarts
+	// ForgetAfter is how long a silent node that has no replicas stays known.
+	ForgetAfter time.Duration
+	// Report describes this node, all but its URL and Members.
+	Report func() cluster.Report
+	Log    *slog.Logger
+}
+
+// Peers is what one node knows of all the others.
+type Peers struct {
+	opts    Options
+	leaders atomic.Pointer[map[ids.Shard]string]
+	hinting sync.Mutex // keeps an older set of leaders from replacing a newer
+
+	mu      sync.Mutex
+	peers   map[string]*peer
+	members map[ids.Shard]cluster.Members // replaced, never changed
+	serial  uint64                        // names the state of our own report
+	news    chan struct{}                 // closed when serial changes
+	changed chan struct{}                 // closed when the view does
+}
+
+type peer struct {
+	node        cluster.Node
+	silentSince time.Time
+	watched     bool
+}
+
+// A message is a report on its way.
+type message struct {
+	cluster.Report
+	Serial uint64
+	Live   []string
+}
+
+// Open recalls what the node knew when it last ran.
+func Open(opts Options) (*Peers, error) {
+	p := &Peers{
+		opts: opts, peers: map[string]*peer{}, members: map[ids.Shard]cluster.Members{},
+		serial: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
+	}
+	p.leaders.Store(new(map[ids.Shard]string))
+	p.meet(opts.Founders...)
+	return p, p.recall()
+}
+
+// Run watches the other nodes until ctx ends.
+func (p *Peers) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watchers.Go(func() { p.remember(ctx) })
+	for ctx.Err() == nil {
+		changed := p.Changed()
+		p.mu.Lock()
+		for url, peer := range p.peers {
+			if !peer.watched {
+				peer.watched = true
+				watchers.Go(func() { p.watch(ctx, url) })
+			}
+		}
+		p.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Changed returns a channel that is closed when the view next changes in more
+// than the replicas' progress.
+func (p *Peers) Changed() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.changed
+}
+
+func signal(c *chan struct{}) {
+	close(*c)
+	*c = make(chan struct{})
+}
+
+// Announce tells the others at once that this node's report has changed.
+func (p *Peers) Announce() {
+	p.mu.Lock()
+	p.announce()
+	p.mu.Unlock()
+	p.hint()
+}
+
+func (p *Peers) announce() {
+	p.serial++
+	signal(&p.news)
+	signal(&p.changed)
+}
+
+// Learn takes note of a committed member list, or of a charter.
+func (p *Peers) Learn(shard ids.Shard, members cluster.Members) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.learn(shard, members)
+}
+
+func (p *Peers) learn(shard ids.Shard, members cluster.Members) {
+	if members.Supersedes(p.members[shard]) {
+		p.members = maps.Clone(p.members)
+		p.members[shard] = members
+		p.meet(slices.Collect(maps.Values(members.Voters))...)
+		p.meet(slices.Collect(maps.Values(members.Learners))...)
+		p.announce()
+	}
+}
+
+func (p *Peers) meet(urls ...string) {
+	for _, url := range urls {
+		if url != "" && url != p.opts.Self.URL && p.peers[url] == nil {
+			p.peers[url] = new(peer)
+			signal(&p.changed)
+		}
+	}
+}
+
+// Members returns the latest list of every shard. The caller must not change it.
+func (p *Peers) Members() map[ids.Shard]cluster.Members {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.members
+}
+
+// URLs returns the known nodes, this one included, in order.
+func (p *Peers) URLs() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	urls := append(slices.Collect(maps.Keys(p.peers)), p.opts.Self.URL)
+	slices.Sort(urls)
+	return urls
+}
+
+// View returns what is known now.
+func (p *Peers) View() cluster.View {
+	// The lists are read second, so that they are no older than the replicas.
+	now, own := time.Now(), p.opts.Report()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own.URL, own.Members = p.opts.Self.URL, p.members
+	nodes := map[string]cluster.Node{own.URL: {Report: own, Asked: now, Live: true}}
+	for url, peer := range p.peers {
+		node := peer.node
+		if !peer.silentSince.IsZero() {
+			node.Silent = max(now.Sub(peer.silentSince), 1)
+		}
+		nodes[url] = node
+	}
+	return cluster.View{Nodes: nodes, Members: p.members}
+}
+
+// Leader returns the node that probably leads a shard, or "". It takes no lock.
+func (p *Peers) Leader(shard ids.Shard) string { return (*p.leaders.Load())[shard] }
+
+func (p *Peers) hint() {
+	p.hinting.Lock()
+	defer p.hinting.Unlock()
+	view, leaders := p.View(), map[ids.Shard]string{}
+	for shard := range view.Members {
+		leaders[shard], _ = view.Leader(shard)
+	}
+	p.leaders.Store(&leaders)
+}
+
+// ServeHTTP answers with this node's report, once it is newer than the
+// caller's. Asking is also how a new node makes itself known.
+func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	p.mu.Lock()
+	p.meet(CallerOf(r).URL)
+	serial, news := p.serial, p.news
+	p.mu.Unlock()
+	if r.FormValue("after") == strconv.FormatUint(serial, 10) {
+		select {
+		case <-news:
+		case <-time.After(refresh):
+		}
+	}
+	p.mu.Lock()
+	m := message{Serial: p.serial}
+	p.mu.Unlock()
+	view := p.View()
+	m.Report = view.Nodes[p.opts.Self.URL].Report
+	for url, node := range view.Nodes {
+		if node.Live {
+			m.Live = append(m.Live, url)
+		}
+	}
+	Answer(w, m, nil)
+}
+
+func (p *Peers) watch(ctx context.Context, url string) {
+	var last message
+	for pause := rest; ; {
+		var m message
+		asked := time.Now()
+		call, cancel := context.WithTimeout(ctx, patience)
+		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial), &m)
+		cancel()
+		if err == nil && m.URL != url {
+			err = fmt.Errorf("it calls itself %s", m.URL)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil:
+			p.heard(m, asked, m.Serial != last.Serial)
+			last, pause = m, rest
+		case p.missed(url, err):
+			return
+		default:
+			last, pause = message{}, min(2*pause, maxRest)
+		}
+		p.hint()
+		time.Sleep(pause)
+	}
+}
+
+func (p *Peers) heard(m message, asked time.Time, news bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.peers[m.URL]
+	if !peer.node.Live {
+		p.opts.Log.Info("node is up", "node", m.URL)
+	}
+	peer.node, peer.silentSince = cluster.Node{Report: m.Report, Asked: asked, Live: true}, time.Time{}
+	for shard, members := range m.Members {
+		p.learn(shard, members)
+	}
+	p.meet(m.Live...)
+	if news {
+		signal(&p.changed)
+	}
+}
+
+// missed notes a failed request, and reports whether the node was forgotten.
+func (p *Peers) missed(url string, err error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.peers[url]
+	if peer.silentSince.IsZero() {
+		p.opts.Log.Warn("node is silent", "node", url, "error", err)
+		peer.node.Live, peer.silentSince = false, time.Now()
+		signal(&p.changed)
+	}
+	if time.Since(peer.silentSince) < p.opts.ForgetAfter || slices.Contains(p.opts.Founders, url) {
+		return false
+	}
+	for _, members := range p.members {
+		if members.At(url) != 0 {
+			return false
+		}
+	}
+	delete(p.peers, url)
+	return true
+}

@@ -1,0 +1,68 @@
+package raft
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+)
+
+// An audit compares a replica's digests with those of the others. Followers do
+// it too, so that a difference is not forgotten when the leader changes.
+type audit struct {
+	mu      sync.Mutex
+	differs map[string][]byte // by node, the start of the range that differs
+}
+
+func (a *audit) compare(view cluster.View, r *replica) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	members, own := view.Members[r.k.shard], r.rows.Digests()
+	maps.DeleteFunc(a.differs, func(url string, _ []byte) bool { return members.At(url) == 0 })
+	for url, node := range view.Nodes {
+		theirs := node.Hosted[r.k.shard].Digest
+		i := slices.IndexFunc(own, func(d rows.Digest) bool { return d.Index == theirs.Index })
+		if i < 0 || members.At(url) == 0 {
+			continue
+		}
+		from, known := a.differs[url]
+		switch same := own[i].Sum == theirs.Sum; {
+		case !same && !known:
+			r.k.log.Error("replicas differ; deletion stops on this shard", "node", url, "index", theirs.Index, "from", fmt.Sprintf("%q", own[i].From))
+			if a.differs == nil {
+				a.differs = map[string][]byte{}
+			}
+			a.differs[url] = own[i].From
+		case same && known && bytes.Equal(from, own[i].From):
+			r.k.log.Info("replicas agree again", "node", url)
+			delete(a.differs, url)
+		}
+	}
+}
+
+// next returns where the next digest starts: at a range that differs, for as
+// long as it does, or else where the last one ended.
+func (a *audit) next(own []rows.Digest) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, from := range a.differs {
+		return from
+	}
+	if len(own) == 0 {
+		return nil
+	}
+	return own[len(own)-1].Next
+}
+
+func (a *audit) trouble() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.differs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this node's rows differ from those on %v; see docs/replication.md", slices.Sorted(maps.Keys(a.differs)))
+}

@@ -1,0 +1,184 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The engine's directory holds:
+//
+//	members                    the member lists that the node has heard of
+//	shard-3/replica-2/tandb    a replica's log
+//	shard-3/replica-2/rows     and its rows
+//	shard-3/aside              a damaged or removed replica, until the shard has a leader
+const (
+	shardDir   = "shard-%d"
+	replicaDir = "replica-%d"
+	asideDir   = "aside"
+)
+
+// findReplicas gives each shard on disk a keeper, before the node can be asked
+// what it holds.
+func (e *Engine) findReplicas() error {
+	shards, err := numbered(e.opts.Dir, shardDir)
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		replicas, err := numbered(filepath.Join(e.opts.Dir, fmt.Sprintf(shardDir, shard)), replicaDir)
+		if err != nil {
+			return err
+		}
+		e.addKeeper(ids.Shard(shard), slices.Max(append(replicas, 0)))
+	}
+	return nil
+}
+
+// numbered returns the numbers of the entries of dir that fit a format.
+func numbered(dir, format string) (numbers []uint64, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		var n uint64
+		if _, err := fmt.Sscanf(entry.Name(), format, &n); err == nil && entry.Name() == fmt.Sprintf(format, n) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, err
+}
+
+// makeDir makes a directory and its parents so that they outlast a power cut.
+func makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// A disk is one replica's open files.
+type disk struct {
+	fuse *fuse.Fuse
+	log  *raftlog.Log
+	rows *rows.Rows
+}
+
+// openDisk opens or creates a replica's files. The caller closes the disk even
+// after an error, when it has what could be opened.
+func (k *keeper) openDisk(id uint64) (*disk, error) {
+	d, dir := &disk{fuse: fuse.New()}, k.replicaDir(id)
+	if err := makeDir(dir); err != nil {
+		return d, err
+	}
+	var err error
+	d.log, err = fuse.Get(d.fuse, func() (*raftlog.Log, error) {
+		return raftlog.Open(raftlog.Options{
+			Dir: dir, Group: k.group(), ID: id, Fuse: d.fuse,
+			Flush: func() error { return d.rows.Flush() },
+			Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
+		})
+	})
+	if err != nil {
+		return d, err
+	}
+	d.rows, err = fuse.Get(d.fuse, func() (*rows.Rows, error) {
+		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, MemTable: k.e.memTable(), Fuse: d.fuse, Log: k.log})
+	})
+	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
+		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
+	}
+	return d, err
+}
+
+// memTable returns a size that leaves about half of the cache for reads when
+// each replica has two memtables.
+func (e *Engine) memTable() uint64 {
+	cfg := e.opts.Config
+	replicas := max(1, cfg.Shards*min(cfg.Replicas, len(cfg.Founders))/len(cfg.Founders))
+	return min(max(uint64(cfg.CacheMiB)<<20/uint64(4*replicas), 1<<20), 64<<20)
+}
+
+func (d *disk) status() (status cluster.Replica) {
+	if d.log != nil {
+		status = d.log.Status()
+	}
+	if d.rows != nil {
+		status.Commit = max(status.Commit, d.rows.Applied())
+	}
+	return status
+}
+
+func (d *disk) close() error {
+	defer d.fuse.Close()
+	var rowsErr, logErr error
+	if d.rows != nil {
+		if d.fuse.Err() == nil {
+			rowsErr = d.rows.Flush() // spares the next start a replay
+		}
+		rowsErr = errors.Join(rowsErr, d.fuse.Finish(d.rows.Close))
+	}
+	if d.log != nil {
+		logErr = d.fuse.Finish(d.log.Close)
+	}
+	return errors.Join(rowsErr, logErr)
+}
+
+// passing reports whether a failure is the machine's, and says nothing about
+// the data.
+func passing(err error) bool {
+	return slices.ContainsFunc([]error{
+		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
+		raftlog.ErrBelowFloor,
+	}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// How full the disk is. The reserve is a tenth of the disk, and at most 1 GiB.
+const (
+	ample     = iota
+	low       // into the reserve: leaders refuse writes, and hand over if they can
+	exhausted // three quarters through it: replicas stop, until it is whole again
+)
+
+// ErrFull refuses a commit while the disk is low on space.
+var ErrFull = errors.New("this node's disk is nearly full; free some space")
+
+func diskSpace(dir string) (free, total uint64, err error) {
+	var stat syscall.Statfs_t
+	err = syscall.Statfs(dir, &stat)
+	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), err
+}
+
+func (e *Engine) measureRoom() {
+	free, total, err := e.tuning.space(e.opts.Dir)
+	if err != nil {
+		return // the replicas will meet the same trouble
+	}
+	room, reserve := int32(ample), min(total/10, 1<<30)
+	if free < reserve/4 || free < reserve && e.room.Load() == exhausted {
+		room = exhausted
+	} else if free < reserve {
+		room = low
+	}
+	if e.room.Swap(room) != room {
+		e.opts.Log.Warn("disk space", "free_mib", free>>20, "reserve_mib", reserve>>20, "accepts_writes", room == ample)
+		e.peers.Announce()
+	}
+}

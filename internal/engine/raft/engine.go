@@ -1,0 +1,221 @@
+// Package raft is the built-in engine: each shard is a Raft group on
+// Dragonboat, with its log in Tan and its rows in Pebble. Package cluster makes
+// the decisions, and docs/replication.md explains them.
+//
+// Each replica has a NodeHost and a directory to itself, so it can fail, wait
+// at the start gate and be rebuilt while the node's others go on.
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Options configure an Engine.
+type Options struct {
+	Config     config.Node
+	Dir        string // the engine's own
+	Repository ids.Repository
+	// Founded reports whether a shard has ever served. Such a shard is not
+	// founded again, however empty the disks are.
+	Founded func(context.Context, ids.Shard) (bool, error)
+	Log     *slog.Logger
+}
+
+// tuning has the values that only tests change.
+type tuning struct {
+	// A replica makes its rows durable after this much log, and keeps this many
+	// such stretches for followers that lag.
+	checkpointBytes, checkpointEntries uint64
+	keptCheckpoints                    int
+	// rebuildRate is how many bytes of rows a node sends a second.
+	rebuildRate rate.Limit
+	space       func(dir string) (free, total uint64, err error)
+	// admit has the last word on each pass.
+	admit func(cluster.Pass) cluster.Pass
+}
+
+var defaults = tuning{
+	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
+	rebuildRate: 48 << 20,
+	space:       diskSpace,
+	admit:       func(pass cluster.Pass) cluster.Pass { return pass },
+}
+
+// tick is how often the slow work is looked at. No commit waits for it.
+const tick = 100 * time.Millisecond
+
+// An Engine is one node's replicas.
+type Engine struct {
+	opts     Options
+	tuning   tuning
+	self     gossip.Caller
+	lock     *os.File
+	peers    *gossip.Peers
+	cache    *pebble.Cache
+	rebuilds *rate.Limiter
+	room     atomic.Int32
+	stopped  atomic.Bool
+
+	mu      sync.Mutex
+	keepers map[ids.Shard]*keeper
+}
+
+var _ engine.Engine = (*Engine)(nil)
+
+// Open locks the directory and sees what is in it. Run does the rest.
+func Open(opts Options) (*Engine, error) { return open(opts, defaults) }
+
+func open(opts Options, tuning tuning) (*Engine, error) {
+	lock, err := lockDir(opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{
+		opts: opts, tuning: tuning, lock: lock, keepers: map[ids.Shard]*keeper{},
+		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository},
+		rebuilds: rate.NewLimiter(tuning.rebuildRate, rebuildBurst),
+	}
+	e.peers, err = gossip.Open(gossip.Options{
+		Self: e.self, Founders: opts.Config.Founders, File: filepath.Join(opts.Dir, "members"),
+		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, Log: opts.Log,
+	})
+	if err == nil {
+		err = e.findReplicas()
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	// Shard 0 is placed by the configuration, and its leader places the others.
+	founders := slices.Sorted(slices.Values(opts.Config.Founders))
+	e.peers.Learn(0, cluster.Charter(founders[:min(opts.Config.Replicas, len(founders))]))
+	return e, nil
+}
+
+func lockDir(dir string) (*os.File, error) {
+	if err := makeDir(dir); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another node; give each its own dir: %w", dir, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// Run implements engine.Engine. No failure of a replica ends it. It closes the
+// engine before it returns.
+func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
+	e.cache = pebble.NewCache(int64(e.opts.Config.CacheMiB) << 20)
+	defer e.cache.Unref()
+	var workers sync.WaitGroup
+	workers.Go(func() { e.peers.Run(ctx) })
+	started := map[ids.Shard]bool{}
+	for ctx.Err() == nil {
+		changed := e.peers.Changed()
+		e.measureRoom()
+		for shard, members := range e.peers.Members() {
+			if members.At(e.self.URL) != 0 {
+				e.addKeeper(shard, 0)
+			}
+		}
+		e.mu.Lock()
+		for shard, k := range e.keepers {
+			if !started[shard] {
+				started[shard] = true
+				workers.Go(func() { k.run(ctx, lead) })
+			}
+		}
+		e.mu.Unlock()
+		pause(ctx, changed)
+	}
+	e.stopped.Store(true)
+	workers.Wait()
+	return e.lock.Close()
+}
+
+// pause waits for news, or for a tick.
+func pause(ctx context.Context, news <-chan struct{}) {
+	select {
+	case <-news:
+	case <-time.After(tick):
+	case <-ctx.Done():
+	}
+}
+
+// addKeeper makes sure that a shard has a keeper. id is the replica on disk, or 0.
+func (e *Engine) addKeeper(shard ids.Shard, id uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.keepers[shard] == nil {
+		e.keepers[shard] = newKeeper(e, shard, id)
+	}
+}
+
+// keeper returns nil if the node has never had a replica of the shard.
+func (e *Engine) keeper(shard ids.Shard) *keeper {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.keepers[shard]
+}
+
+// running returns the node's replica of a shard if it is past the gate, or nil.
+func (e *Engine) running(shard ids.Shard) *replica {
+	if k := e.keeper(shard); k != nil {
+		return k.phase.Load().replica
+	}
+	return nil
+}
+
+func (e *Engine) report() cluster.Report {
+	report := cluster.Report{
+		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
+		Hosted: map[ids.Shard]cluster.Replica{},
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for shard, k := range e.keepers {
+		if status := k.status(); status.ID != 0 {
+			report.Hosted[shard] = status
+		}
+	}
+	return report
+}
+
+// Leader implements engine.Engine.
+func (e *Engine) Leader(id ids.Shard) string { return e.peers.Leader(id) }
+
+// Nodes implements engine.Engine.
+func (e *Engine) Nodes() []string { return e.peers.URLs() }
+
+// Shards implements engine.Engine.
+func (e *Engine) Shards() int { return max(e.opts.Config.Shards, len(e.peers.Members())) }
+
+// Trouble implements engine.Engine.
+func (e *Engine) Trouble(id ids.Shard) error {
+	if r := e.running(id); r != nil {
+		return r.audit.trouble()
+	}
+	return nil
+}

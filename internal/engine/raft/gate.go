@@ -1,0 +1,161 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+)
+
+// vouchPatience is how long a replica tries only for the gentle way in. A
+// muster deposes the leader, which then costs an election.
+const vouchPatience = 2 * time.Second
+
+// awaitPass holds a replica at the start gate. since is a time after its last
+// run ended.
+func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
+	waiting := phase{state: cluster.Waiting, disk: d}
+	if k.damage != nil {
+		waiting.state = cluster.Damaged
+	}
+	began, complained := time.Now(), time.Now()
+	for ctx.Err() == nil && !k.removed() {
+		k.enter(waiting)
+		changed := k.e.peers.Changed()
+		select {
+		case answer := <-k.force:
+			answer <- k.override(d)
+		default:
+		}
+		if err := d.fuse.Err(); err != nil && k.damage == nil {
+			return cluster.Pass{}, err
+		}
+		pass, err := k.tryPass(ctx, d, since, time.Since(began) < vouchPatience)
+		if err == nil {
+			return pass, nil
+		}
+		if time.Since(complained) > 3*time.Second && err.Error() != waiting.why {
+			waiting.why, complained = err.Error(), time.Now()
+			k.log.Warn("the replica cannot start yet; if that lasts, see `tidemark force-start --help`", "why", err)
+		}
+		pause(ctx, changed)
+	}
+	return cluster.Pass{}, errRestart
+}
+
+func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently bool) (cluster.Pass, error) {
+	if k.e.room.Load() == exhausted {
+		return cluster.Pass{}, ErrFull
+	}
+	if k.members().At(k.e.self.URL) != k.id {
+		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
+	}
+	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
+		if pass, err := k.askToVouch(ctx); err == nil || gently {
+			return pass, err
+		}
+	}
+	view := k.e.peers.View()
+	pass, err := view.Muster(k.shard, since)
+	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil || !view.Chartered(k.shard) {
+		return pass, err
+	}
+	if err := k.found(ctx, d, view.Members[k.shard]); err != nil {
+		return cluster.Pass{}, err
+	}
+	return k.e.peers.View().Muster(k.shard, since)
+}
+
+func (k *keeper) found(ctx context.Context, d *disk, charter cluster.Members) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if founded, err := k.e.opts.Founded(ctx, k.shard); err != nil {
+		return fmt.Errorf("asking the bucket whether the shard has served: %w", err)
+	} else if founded {
+		return fmt.Errorf("%w, but the shard has served before; bring back one of its disks", cluster.ErrBlank)
+	}
+	return d.log.Found(charter)
+}
+
+// A voucher says that a leader has just committed an entry in this term.
+type voucher struct {
+	Term    uint64
+	Members cluster.Members
+}
+
+// askToVouch has the others commit, change leader and commit again. After the
+// first commit, nothing rests on what this replica may have forgotten. After
+// the change, no leader remembers it either.
+func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
+	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	defer cancel()
+	var first uint64
+	err := errors.New("the shard has no leader")
+	for ctx.Err() == nil {
+		changed := k.e.peers.Changed()
+		if leader := k.e.Leader(k.shard); leader != "" {
+			var v voucher
+			url := fmt.Sprintf("%s%s%d?resign=%d", leader, vouchPath, k.shard, first)
+			if err = k.e.self.Call(ctx, http.MethodPost, url, &v); err == nil {
+				k.e.peers.Learn(k.shard, v.Members)
+				switch {
+				case k.removed() || cluster.Era(v.Term) < k.members().Era:
+					return cluster.Pass{}, errors.New("the member list has changed")
+				case first == 0:
+					first = v.Term
+					continue
+				case v.Term > first:
+					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
+				}
+				err = errors.New("the leader has not changed")
+			}
+		}
+		pause(ctx, changed)
+	}
+	return cluster.Pass{}, err
+}
+
+// vouch commits an entry for a replica at the gate, or steps down if this one
+// leads in the term resign.
+func (r *replica) vouch(resign uint64) (voucher, error) {
+	s := r.leading.Load()
+	if s == nil {
+		return voucher{}, errNotLeading
+	}
+	if s.term == resign {
+		r.resign.Store(resign)
+		r.nudge()
+		return voucher{}, errors.New("the leader is stepping down")
+	}
+	if _, err := s.do(barrier); err != nil {
+		return voucher{}, err
+	}
+	// A follower would have forwarded the entry, to be committed in a later term.
+	if id, term, _, err := r.host.GetLeaderID(r.k.group()); err != nil || id != r.id || term != s.term {
+		return voucher{}, errNotLeading
+	}
+	return voucher{s.term, r.log.Members()}, nil
+}
+
+// override makes this replica's log the truth, on an operator's word.
+func (k *keeper) override(d *disk) error {
+	o, stalled := k.e.peers.View().Override(k.shard)
+	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {
+		return errors.New("the shard's state has changed; run the command again")
+	}
+	members := k.members()
+	keep := cluster.Members{Voters: map[uint64]string{}}
+	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
+		for id, url := range list {
+			if !slices.Contains(o.Drop, url) {
+				keep.Voters[id] = url
+			}
+		}
+	}
+	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
+	return d.log.Force(o.Term, d.rows.Applied(), keep)
+}

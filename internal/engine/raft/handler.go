@@ -1,0 +1,128 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// All but statusPath end in a shard's number.
+const (
+	statusPath = "/cluster/status"
+	raftPath   = "/cluster/raft/"
+	vouchPath  = "/cluster/vouch/"
+	forcePath  = "/cluster/force/"
+)
+
+// Status is what a node tells an operator.
+type Status struct {
+	Repository ids.Repository
+	cluster.Report
+	// Stalled has the shards that have no leader and will not get one by themselves.
+	Stalled []cluster.Override
+}
+
+// Handler serves everything under /cluster/.
+func (e *Engine) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+gossip.Path, e.peers)
+	mux.HandleFunc("GET "+statusPath, e.serveStatus)
+	mux.HandleFunc("GET "+raftPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
+		r.transport.ServeHTTP(w, req)
+	}))
+	mux.HandleFunc("POST "+vouchPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
+		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // no term is 0
+		v, err := r.vouch(resign)
+		gossip.Answer(w, v, err)
+	}))
+	mux.HandleFunc("POST "+forcePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
+		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		switch theirs := gossip.CallerOf(req).Repository; {
+		case e.stopped.Load():
+			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
+		case theirs != e.self.Repository && req.URL.Path != statusPath:
+			http.Error(w, fmt.Sprintf("this node is of another repository than %q; check founders and the first store", theirs), http.StatusForbidden)
+		default:
+			mux.ServeHTTP(w, req)
+		}
+	})
+}
+
+// shardOf returns the shard in a request's path, or one that does not exist.
+func shardOf(req *http.Request) ids.Shard {
+	shard, err := strconv.ParseUint(req.PathValue("shard"), 10, 16)
+	if err != nil {
+		return ids.MaxShards
+	}
+	return ids.Shard(shard)
+}
+
+func (e *Engine) withReplica(serve func(*replica, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		if r := e.running(shardOf(req)); r != nil {
+			serve(r, w, req)
+		} else {
+			http.Error(w, "no replica of that shard is running here", http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	view := e.peers.View()
+	status := Status{Repository: e.self.Repository, Report: view.Nodes[e.self.URL].Report}
+	for _, shard := range slices.Sorted(maps.Keys(view.Members)) {
+		if o, stalled := view.Override(shard); stalled {
+			status.Stalled = append(status.Stalled, o)
+		}
+	}
+	gossip.Answer(w, status, nil)
+}
+
+// force hands an operator's override to the shard's keeper. One that is not
+// taken up in time is withdrawn.
+func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
+	k := e.keeper(shard)
+	if o, stalled := e.peers.View().Override(shard); !stalled || o.Survivor != e.self.URL {
+		return errors.New("the shard's state has changed; run the command again")
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	answer := make(chan error, 1)
+	select {
+	case k.force <- answer:
+	default:
+		return errors.New("another override is under way")
+	}
+	select {
+	case err := <-answer:
+		return err
+	case <-ctx.Done():
+		select {
+		case <-k.force:
+		default:
+		}
+		return ctx.Err()
+	}
+}
+
+// StatusOf asks a node for its status.
+func StatusOf(ctx context.Context, url string) (status Status, err error) {
+	err = gossip.Caller{}.Call(ctx, http.MethodGet, url+statusPath, &status)
+	return status, err
+}
+
+// Force carries out one of a status's overrides. Writes may be lost.
+func Force(ctx context.Context, repository ids.Repository, o cluster.Override) error {
+	return gossip.Caller{Repository: repository}.Call(ctx, http.MethodPost, fmt.Sprint(o.Survivor, forcePath, o.Shard), new(struct{}))
+}

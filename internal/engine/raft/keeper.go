@@ -1,0 +1,193 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A keeper looks after the node's replica of one shard. It opens it, takes it
+// through the start gate, runs it until it fails or is removed, and starts over.
+type keeper struct {
+	e     *Engine
+	shard ids.Shard
+	log   *slog.Logger
+	phase atomic.Pointer[phase]
+	force chan chan error // an operator's overrides, each with room for the answer
+
+	// The rest belongs to run.
+	id       uint64 // of the replica on disk, or 0
+	damage   error  // why that one must be rebuilt
+	failedAt time.Time
+	hasAside bool
+}
+
+// A phase is what others may see of a keeper.
+type phase struct {
+	id      uint64
+	state   cluster.State
+	why     string
+	disk    *disk
+	replica *replica
+}
+
+// errRestart ends a replica's run although nothing is wrong with its data.
+var errRestart = errors.New("the replica has to stop")
+
+func newKeeper(e *Engine, shard ids.Shard, id uint64) *keeper {
+	k := &keeper{e: e, shard: shard, id: id, log: e.opts.Log.With("shard", shard), force: make(chan chan error, 1), hasAside: true}
+	k.phase.Store(&phase{id: id, state: cluster.Opening})
+	return k
+}
+
+// group is the shard's number in Dragonboat, which has no 0.
+func (k *keeper) group() uint64 { return uint64(k.shard) + 1 }
+
+func (k *keeper) dir(name string) string {
+	return filepath.Join(k.e.opts.Dir, fmt.Sprintf(shardDir, k.shard), name)
+}
+
+func (k *keeper) replicaDir(id uint64) string { return k.dir(fmt.Sprintf(replicaDir, id)) }
+
+func (k *keeper) enter(next phase) {
+	next.id = k.id
+	if *k.phase.Swap(&next) != next {
+		k.e.peers.Announce()
+	}
+}
+
+func (k *keeper) status() (status cluster.Replica) {
+	now := k.phase.Load()
+	if now.disk != nil {
+		status = now.disk.status()
+	}
+	if now.replica != nil {
+		now.replica.describe(&status)
+	}
+	status.ID, status.State, status.Why = now.id, now.state, now.why
+	return status
+}
+
+func (k *keeper) members() cluster.Members { return k.e.peers.Members()[k.shard] }
+
+// removed reports whether a committed list has dropped the replica on disk.
+func (k *keeper) removed() bool {
+	members := k.members()
+	return members.Version > 0 && members.At(k.e.self.URL) != k.id
+}
+
+func (k *keeper) run(ctx context.Context, lead engine.Lead) {
+	for ctx.Err() == nil {
+		changed := k.e.peers.Changed()
+		if k.id == 0 {
+			k.id = k.members().At(k.e.self.URL)
+		}
+		if k.id == 0 {
+			k.dropAside()
+			pause(ctx, changed)
+			continue
+		}
+		err := k.live(ctx, lead)
+		if err == nil || errors.Is(err, errRestart) || ctx.Err() != nil {
+			continue
+		}
+		k.blame(err)
+		pause(ctx, nil)
+	}
+}
+
+// blame decides whether a failure means damage. Opening checks the log, so any
+// failure but that of the rows gets one more try.
+func (k *keeper) blame(err error) {
+	k.log.Error("the replica failed", "error", err)
+	if passing(err) {
+		time.Sleep(5 * tick)
+		return
+	}
+	if errors.Is(err, rows.ErrUnreadable) || time.Since(k.failedAt) < time.Minute {
+		k.damage = err
+	}
+	k.failedAt = time.Now()
+}
+
+// live is one run of a replica, from opening its files to closing them.
+func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
+	since := time.Now()
+	k.enter(phase{state: cluster.Opening})
+	d, err := k.openDisk(k.id)
+	defer func() { k.close(d) }()
+	if passing(err) {
+		return err
+	} else if err != nil {
+		k.damage = err
+	}
+	if k.damage != nil {
+		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage)
+	}
+	pass, err := k.awaitPass(ctx, d, since)
+	if err != nil && !k.removed() {
+		return err
+	}
+	if removed := k.removed(); removed || k.damage != nil {
+		k.close(d)
+		d = nil
+		if err := k.setAside(); err != nil {
+			return err
+		}
+		if removed {
+			k.log.Info("the replica was removed from this node")
+			k.id = 0
+			k.enter(phase{})
+			return nil
+		}
+		if d, err = k.openDisk(k.id); err != nil {
+			return err
+		}
+	}
+	r, err := k.start(d, k.e.tuning.admit(pass))
+	if err != nil {
+		return err
+	}
+	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
+	k.enter(phase{state: cluster.Running, disk: d, replica: r})
+	return r.run(ctx, lead, since)
+}
+
+func (k *keeper) close(d *disk) {
+	if d == nil {
+		return
+	}
+	k.enter(phase{state: cluster.Opening})
+	if err := d.close(); err != nil {
+		k.log.Warn("the replica's files did not close cleanly", "error", err)
+	}
+}
+
+// setAside moves the replica's files out of the way. They are kept until the
+// shard has a leader, in case they turn out to be the last copy.
+func (k *keeper) setAside() error {
+	if err := os.RemoveAll(k.dir(asideDir)); err != nil {
+		return err
+	}
+	if err := os.Rename(k.replicaDir(k.id), k.dir(asideDir)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	k.damage, k.failedAt, k.hasAside = nil, time.Time{}, true
+	return nil
+}
+
+func (k *keeper) dropAside() {
+	if k.hasAside && k.e.Leader(k.shard) != "" {
+		k.hasAside = os.RemoveAll(k.dir(asideDir)) != nil
+	}
+}

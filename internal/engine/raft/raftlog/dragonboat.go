@@ -1,0 +1,92 @@
+package raftlog
+
+import (
+	"fmt"
+
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/raftio"
+	pb "github.com/lni/dragonboat/v4/raftpb"
+)
+
+// Factory hands the open log to Dragonboat.
+func (l *Log) Factory() config.LogDBFactory { return logDB{l.tan, l} }
+
+// logDB is the log as Dragonboat sees it. Its calls halt instead of failing,
+// because Dragonboat answers some errors with a bare panic.
+type logDB struct {
+	raftio.ILogDB
+	log *Log
+}
+
+func (db logDB) Create(config.NodeHostConfig, config.LogDBCallback, []string, []string) (raftio.ILogDB, error) {
+	return db, nil
+}
+
+func (db logDB) must(err error) error {
+	if err != nil {
+		db.log.opts.Fuse.Halt(fmt.Errorf("log: %w", err))
+	}
+	return nil
+}
+
+// Close leaves the log to its owner.
+func (logDB) Close() error { return nil }
+
+// GetBootstrapInfo says that the replica joined, so that Dragonboat never
+// founds a shard by itself.
+func (logDB) GetBootstrapInfo(uint64, uint64) (pb.Bootstrap, error) {
+	return pb.Bootstrap{Join: true, Type: pb.OnDiskStateMachine}, nil
+}
+
+// GetSnapshot says that the snapshot has no file. It never had rows in it.
+func (db logDB) GetSnapshot(group, id uint64) (pb.Snapshot, error) {
+	defer db.log.opts.Fuse.Catch()
+	snapshot, err := db.ILogDB.GetSnapshot(group, id)
+	snapshot.Dummy = true
+	return snapshot, db.must(err)
+}
+
+func (db logDB) SaveRaftState(updates []pb.Update, _ uint64) error {
+	l := db.log
+	defer l.opts.Fuse.Catch()
+	for _, u := range updates {
+		l.mu.Lock()
+		premature := u.Term > l.state.Term && u.Vote == l.opts.ID && l.end.Before(l.floor)
+		l.mu.Unlock()
+		if premature {
+			return db.must(ErrBelowFloor)
+		}
+		_ = db.must(l.save(u))
+	}
+	return nil
+}
+
+// SaveSnapshots runs beside the commits, which makes it the place to wait for
+// the rows to be durable.
+func (db logDB) SaveSnapshots(updates []pb.Update) error {
+	defer db.log.opts.Fuse.Catch()
+	_ = db.must(db.log.opts.Flush())
+	return db.write(func() error { return db.ILogDB.SaveSnapshots(updates) })
+}
+
+func (db logDB) RemoveEntriesTo(group, id, index uint64) error {
+	defer db.log.opts.Fuse.Catch()
+	return db.write(func() error { return db.ILogDB.RemoveEntriesTo(group, id, index) })
+}
+
+func (db logDB) write(write func() error) error {
+	db.log.writing.Lock()
+	defer db.log.writing.Unlock()
+	db.log.opts.Fuse.Fence()
+	return db.must(write())
+}
+
+func (db logDB) IterateEntries(entries []pb.Entry, size, group, id, low, high, maxSize uint64) ([]pb.Entry, uint64, error) {
+	defer db.log.opts.Fuse.Catch()
+	had := len(entries)
+	entries, size, err := db.ILogDB.IterateEntries(entries, size, group, id, low, high, maxSize)
+	if err == nil && uint64(len(entries)-had) < high-low && size <= maxSize {
+		err = fmt.Errorf("entries from %d to %d are missing", low, high)
+	}
+	return entries, size, db.must(err)
+}

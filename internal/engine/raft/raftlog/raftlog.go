@@ -1,0 +1,236 @@
+// Package raftlog is a replica's Raft log, kept by Tan. It stands between Tan
+// and Dragonboat, so that the log can be checked and described before the
+// replica starts, and so that a failing disk blows a fuse.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/plugin/tan"
+	"github.com/lni/dragonboat/v4/raftio"
+	pb "github.com/lni/dragonboat/v4/raftpb"
+	"github.com/lni/vfs"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+)
+
+// ErrBelowFloor stops a replica that elected itself by a list in which it is
+// the only voter, while it had not caught up.
+var ErrBelowFloor = errors.New("stood for election before it had caught up")
+
+// Options configure a Log.
+type Options struct {
+	Dir       string
+	Group, ID uint64 // Dragonboat's names for the shard and the replica
+	Fuse      *fuse.Fuse
+	// Flush makes the rows durable, so that the log need not replay them.
+	Flush func() error
+	// Learn is told of each committed member list, before Status shows it.
+	Learn func(cluster.Members)
+}
+
+// A Log is one replica's log.
+type Log struct {
+	opts     Options
+	tan      raftio.ILogDB
+	snapshot pb.Snapshot // the one that the log was opened with
+
+	writing sync.Mutex // Tan syncs outside its own lock
+
+	mu      sync.Mutex
+	state   pb.State
+	end     cluster.Position
+	floor   cluster.Position
+	written uint64 // bytes since the snapshot that it was opened with
+	roll    roll
+}
+
+// Open opens or creates a log, and reads all that a start would replay.
+func Open(opts Options) (*Log, error) {
+	var cfg config.NodeHostConfig
+	cfg.Expert.FS = tanFS{vfs.Default, opts.Fuse}
+	cfg.Expert.LogDB.KVWriteBufferSize = 128 << 10
+	db, err := tan.Factory.Create(cfg, nil, []string{opts.Dir}, nil)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{opts: opts, tan: db}
+	if err := l.read(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	opts.Learn(l.Members())
+	return l, nil
+}
+
+func (l *Log) read() (err error) {
+	if l.snapshot, err = l.tan.GetSnapshot(l.opts.Group, l.opts.ID); err != nil {
+		return err
+	}
+	saved, err := l.tan.ReadRaftState(l.opts.Group, l.opts.ID, l.snapshot.Index)
+	if err != nil && !errors.Is(err, raftio.ErrNoSavedLog) {
+		return err
+	}
+	// Dragonboat applies entries before it has saved that they are committed.
+	saved.State.Commit = max(saved.State.Commit, l.snapshot.Index)
+	l.follow(pb.Update{Snapshot: l.snapshot, State: saved.State})
+	for last := l.snapshot.Index + saved.EntryCount; l.end.Index < last; {
+		entries, _, err := l.tan.IterateEntries(nil, 0, l.opts.Group, l.opts.ID, l.end.Index+1, last+1, 8<<20)
+		if err != nil {
+			return err
+		}
+		if len(entries) == 0 || entries[0].Index != l.end.Index+1 || entries[0].Term < l.end.Term {
+			return fmt.Errorf("the log breaks off after entry %d of %d", l.end.Index, last)
+		}
+		l.follow(pb.Update{EntriesToSave: entries})
+	}
+	if l.state.Commit > l.end.Index || l.state.Term < l.end.Term {
+		return fmt.Errorf("the log ends at %+v, which contradicts its state %+v", l.end, l.state)
+	}
+	l.roll.commit(l.state.Commit)
+	return nil
+}
+
+// follow takes note of an update.
+func (l *Log) follow(u pb.Update) {
+	if !pb.IsEmptyState(u.State) {
+		l.state = u.State
+	}
+	if !pb.IsEmptySnapshot(u.Snapshot) {
+		l.end = cluster.Position{Term: u.Snapshot.Term, Index: u.Snapshot.Index}
+		l.roll.restore(u.Snapshot.Membership)
+	}
+	l.roll.append(u.EntriesToSave)
+	for _, entry := range u.EntriesToSave {
+		l.end = cluster.Position{Term: entry.Term, Index: entry.Index}
+		l.written += uint64(entry.SizeUpperLimit())
+	}
+}
+
+// save writes an update, and syncs it unless only the commit index changed.
+func (l *Log) save(u pb.Update) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.opts.Fuse.Fence()
+	l.mu.Lock()
+	if pb.IsEmptyState(u.State) {
+		// Tan takes "no change" for a change of term, and would sync for it.
+		u.State = l.state
+	}
+	// A leader sends entries while it writes them, so they are reported as early.
+	before := l.roll.members.Version
+	l.follow(u)
+	l.roll.commit(l.state.Commit)
+	changed := l.roll.members.Version != before
+	if changed {
+		l.opts.Learn(l.members())
+	}
+	l.mu.Unlock()
+	if err := l.tan.SaveRaftState([]pb.Update{u}, 1); err != nil || !changed {
+		return err
+	}
+	// A committed member list must outlast a power cut. Removing nothing is the
+	// only way to have Tan sync.
+	return l.tan.RemoveEntriesTo(l.opts.Group, l.opts.ID, 0)
+}
+
+func (l *Log) saveOwn(state pb.State, entries []pb.Entry) error {
+	return l.opts.Fuse.Do(func() error {
+		return l.save(pb.Update{ShardID: l.opts.Group, ReplicaID: l.opts.ID, State: state, EntriesToSave: entries})
+	})
+}
+
+// Close closes the log. Dragonboat must have stopped.
+func (l *Log) Close() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.tan.Close()
+}
+
+// Status describes the log.
+func (l *Log) Status() cluster.Replica {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cluster.Replica{
+		ID: l.opts.ID, Term: l.state.Term, Log: l.end, Commit: l.state.Commit,
+		Version: l.roll.members.Version, Promoting: l.roll.promoting(),
+	}
+}
+
+// Members returns the last list that the log knows to be committed.
+func (l *Log) Members() cluster.Members {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.members()
+}
+
+func (l *Log) members() cluster.Members {
+	members := l.roll.members
+	members.Era = cluster.Era(l.end.Term)
+	return members
+}
+
+// Written returns about how many bytes of entries the log has taken.
+func (l *Log) Written() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.written
+}
+
+// NeedsRows returns the index that the rows must be at for a replay to work.
+func (l *Log) NeedsRows() uint64 { return l.snapshot.OnDiskIndex }
+
+// StartsAsLearner reports whether a replay may meet this replica's joining,
+// which Dragonboat accepts only in a replica that has no vote yet.
+func (l *Log) StartsAsLearner() bool {
+	return cluster.Joined(l.opts.ID) && l.snapshot.Membership.Addresses[l.opts.ID] == ""
+}
+
+// Admit records a pass. It must come before Dragonboat starts.
+func (l *Log) Admit(pass cluster.Pass) error {
+	l.SetFloor(pass.Floor)
+	now := l.Status()
+	return l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
+}
+
+// Floor returns the floor of the replica's pass.
+func (l *Log) Floor() cluster.Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.floor
+}
+
+// SetFloor replaces the floor with that of a newer pass.
+func (l *Log) SetFloor(floor cluster.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = floor
+}
+
+// tanFS fences Tan as package rows does Pebble.
+type tanFS struct {
+	vfs.FS
+	fuse *fuse.Fuse
+}
+
+func (tanFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (fs tanFS) Create(name string) (vfs.File, error) {
+	fs.fuse.Fence()
+	file, err := fs.FS.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return tanFile{file}, nil
+}
+
+// A tanFile is synced when it is closed, because Tan's index may point at its
+// last record. Not being an os.File, it also spares us the 64 MiB that Tan
+// would reserve at every start.
+type tanFile struct{ vfs.File }
+
+func (f tanFile) Close() error { return errors.Join(f.Sync(), f.File.Close()) }

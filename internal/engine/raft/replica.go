@@ -1,0 +1,242 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lni/dragonboat/v4"
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/raftio"
+	pb "github.com/lni/dragonboat/v4/raftpb"
+	"github.com/lni/vfs"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
+)
+
+// Raft's clock. A follower stands for election after 0.5 to 1 s of silence.
+const (
+	raftTickMillis = 25
+	heartbeatTicks = 2
+	electionTicks  = 20
+)
+
+// A replica is ready to lead or to be promoted once it has been within
+// readyLag entries of a leader for readyAfter.
+const (
+	readyLag   = 512
+	readyAfter = time.Second
+)
+
+// A replica is one that is past the gate and runs.
+type replica struct {
+	*disk
+	k         *keeper
+	id        uint64
+	host      *dragonboat.NodeHost
+	user      dragonboat.INodeUser
+	transport *wire.Transport
+
+	leader       atomic.Pointer[raftio.LeaderInfo]
+	leaderCommit atomic.Uint64
+	heardLeader  atomic.Bool // since run last looked
+	ready        atomic.Bool
+	leading      atomic.Pointer[shard]
+	resign       atomic.Uint64 // a term in which it was asked to step down
+	elected      chan struct{} // wakes follow
+	nudged       chan struct{} // wakes run
+
+	audit     audit
+	retention retention
+}
+
+func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
+	if err := d.log.Admit(pass); err != nil {
+		return nil, err
+	}
+	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1)}
+	r.leader.Store(new(raftio.LeaderInfo))
+	r.transport = wire.New(wire.Options{
+		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), Fuse: d.fuse, Log: k.log,
+		Allow: r.allow, Export: r.export, Install: r.install,
+	})
+	var err error
+	if r.host, err = fuse.Get(d.fuse, r.newHost); err != nil {
+		return nil, err
+	}
+	r.user, err = fuse.Get(d.fuse, func() (dragonboat.INodeUser, error) {
+		err := r.host.StartOnDiskReplica(nil, true, d.rows.Machine, config.Config{
+			ShardID: k.group(), ReplicaID: r.id, IsNonVoting: d.log.StartsAsLearner(),
+			ElectionRTT: electionTicks, HeartbeatRTT: heartbeatTicks, PreVote: true, CheckQuorum: true,
+			OrderedConfigChange: true,
+			CompactionOverhead:  math.MaxUint64, // only checkpoint shortens the log
+		})
+		if err != nil {
+			return nil, err
+		}
+		return r.host.GetNodeUser(k.group())
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.stop())
+	}
+	return r, nil
+}
+
+func (r *replica) newHost() (*dragonboat.NodeHost, error) {
+	return dragonboat.NewNodeHost(config.NodeHostConfig{
+		NodeHostDir: "/host", RaftAddress: r.k.e.self.URL, RTTMillisecond: raftTickMillis,
+		MaxSendQueueSize: 128 << 20, MaxReceiveQueueSize: 256 << 20,
+		RaftEventListener: r,
+		Expert: config.ExpertConfig{
+			// Its own files are empty snapshots and a note of the machine's name.
+			// In memory they cannot rot, or tie the data to that name.
+			FS:           vfs.NewMem(),
+			LogDBFactory: r.log.Factory(), TransportFactory: r.transport,
+			Engine: config.EngineConfig{ExecShards: 1, CommitShards: 1, ApplyShards: 1, SnapshotShards: 2, CloseShards: 1},
+		},
+	})
+}
+
+func (r *replica) stop() error {
+	r.transport.Cut()
+	return r.fuse.Finish(func() error {
+		r.host.Close()
+		return nil
+	})
+}
+
+// allow enforces the floor: the replica neither hears nor sends a request for
+// votes on behalf of a log that may lack what it once acknowledged.
+func (r *replica) allow(m *pb.Message) bool {
+	switch m.Type {
+	case pb.RequestVote, pb.RequestPreVote:
+		return !cluster.Position{Term: m.LogTerm, Index: m.LogIndex}.Before(r.log.Floor())
+	case pb.Replicate:
+		r.leaderCommit.Store(m.Commit)
+	case pb.Heartbeat:
+		r.heardLeader.Store(true)
+	}
+	return true
+}
+
+// LeaderUpdated implements raftio.IRaftEventListener.
+func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
+	r.leader.Store(&info)
+	wake(r.elected)
+}
+
+func (r *replica) nudge() { wake(r.nudged) }
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (r *replica) describe(status *cluster.Replica) {
+	if s := r.leading.Load(); s != nil && s.term >= status.Term {
+		status.Leads, status.Term = true, s.term
+	}
+	status.Ready = r.ready.Load()
+	if digests := r.rows.Digests(); len(digests) > 0 {
+		status.Digest = digests[len(digests)-1].Digest
+	}
+}
+
+// run does the replica's slow work until it must stop, and stops it.
+func (r *replica) run(ctx context.Context, lead engine.Lead, since time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() { r.follow(ctx, lead) })
+	err := r.tend(ctx, since)
+	cancel()
+	r.transport.Cut()
+	follower.Wait()
+	r.k.enter(phase{state: cluster.Opening})
+	return errors.Join(err, r.stop())
+}
+
+func (r *replica) tend(ctx context.Context, since time.Time) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var heard time.Time
+	behind, steward := time.Now(), steward{replica: r}
+	for {
+		select {
+		case <-ticker.C:
+		case <-r.nudged:
+		case <-ctx.Done():
+			return nil
+		case <-r.fuse.Blown():
+			return r.fuse.Err()
+		}
+		if r.k.removed() || len(r.k.force) > 0 || r.k.e.room.Load() == exhausted {
+			return errRestart
+		}
+		view, now := r.k.e.peers.View(), time.Now()
+		if r.heardLeader.Swap(false) || r.leading.Load() != nil {
+			heard = now
+		}
+		belowFloor := r.log.Status().Log.Before(r.log.Floor())
+		if belowFloor || now.Sub(heard) > readyAfter || r.rows.Applied()+readyLag < r.leaderCommit.Load() {
+			behind = now
+		}
+		if ready := now.Sub(behind) > readyAfter; r.ready.Swap(ready) != ready {
+			r.k.e.peers.Announce()
+		}
+		// The log that set the floor may have been lost since.
+		if belowFloor && now.Sub(heard) > readyAfter {
+			if pass, err := view.Muster(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
+				r.log.SetFloor(pass.Floor)
+			}
+		}
+		r.k.dropAside()
+		r.audit.compare(view, r)
+		r.checkpoint()
+		steward.work(view)
+	}
+}
+
+// follow calls lead for each term in which the replica leads.
+func (r *replica) follow(ctx context.Context, lead engine.Lead) {
+	var leads sync.WaitGroup
+	defer leads.Wait()
+	for ctx.Err() == nil {
+		changed := r.k.e.peers.Changed()
+		info, s := r.leader.Load(), r.leading.Load()
+		// A leader whose disk hangs hears of its successor only by gossip.
+		_, highest := r.k.e.peers.View().Leader(r.k.shard)
+		should := info.LeaderID == r.id && info.Term >= highest
+		if s != nil && (!should || s.term != info.Term || s.ctx.Err() != nil) {
+			s.end()
+			r.leading.Store(nil)
+			r.k.e.peers.Announce()
+			leads.Wait()
+			continue
+		}
+		if s == nil && should {
+			s = newShard(ctx, r, info.Term)
+			r.leading.Store(s)
+			leads.Go(func() {
+				lead(s.ctx, r.k.shard, s)
+				pause(s.ctx, nil) // if it gave up by itself, it is soon called again
+				s.end()
+				wake(r.elected)
+			})
+			r.k.e.peers.Announce()
+		}
+		select {
+		case <-r.elected:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

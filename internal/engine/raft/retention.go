@@ -1,0 +1,90 @@
+package raft
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lni/dragonboat/v4"
+)
+
+const (
+	rebuildBurst = 1 << 20
+	// While a rebuild is sent, and for rebuildGrace after it, the log may grow to
+	// rebuildCheckpoints, so that the new replica can go on from its rows.
+	rebuildGrace       = time.Minute
+	rebuildCheckpoints = 128
+)
+
+// retention is what decides how much of the log a replica keeps.
+type retention struct {
+	sending  atomic.Int32
+	lastSent atomic.Pointer[time.Time]
+
+	// The rest belongs to checkpoint.
+	indexes []uint64 // of the checkpoints that the log still reaches
+	written uint64   // the log's size at the last one
+	pending *dragonboat.RequestState
+}
+
+// checkpoint makes the rows durable once the log has grown enough, and drops
+// the oldest part of the log.
+func (r *replica) checkpoint() {
+	t, tuning := &r.retention, r.k.e.tuning
+	if t.pending != nil {
+		select {
+		case <-t.pending.ResultC():
+			t.pending = nil
+		default:
+			return
+		}
+	}
+	keep := tuning.keptCheckpoints
+	if last := t.lastSent.Load(); t.sending.Load() > 0 || last != nil && time.Since(*last) < rebuildGrace {
+		keep = rebuildCheckpoints
+	}
+	if r.k.e.room.Load() != ample {
+		keep = 1
+	}
+	applied, written, previous := r.rows.Applied(), r.log.Written(), r.log.NeedsRows()
+	if len(t.indexes) > 0 {
+		previous = t.indexes[len(t.indexes)-1]
+	}
+	grown := written-t.written >= tuning.checkpointBytes || applied-previous >= tuning.checkpointEntries
+	if applied == previous || !grown && len(t.indexes) <= keep {
+		return
+	}
+	t.indexes, t.written = append(t.indexes, applied), written
+	var opts dragonboat.SnapshotOption
+	if excess := len(t.indexes) - keep; excess > 0 {
+		opts = dragonboat.SnapshotOption{OverrideCompactionOverhead: true, CompactionIndex: t.indexes[excess-1]}
+		t.indexes = t.indexes[excess:]
+	}
+	t.pending, _ = r.host.RequestSnapshot(r.k.group(), opts, time.Minute) // the next one makes up for it
+}
+
+// export sends the rows for a rebuild, no faster than the node's limit.
+func (r *replica) export(ctx context.Context, send func(page []byte) error) error {
+	r.retention.sending.Add(1)
+	defer func() {
+		now := time.Now()
+		r.retention.lastSent.Store(&now)
+		r.retention.sending.Add(-1)
+	}()
+	return r.rows.Export(func(page []byte) error {
+		if err := r.k.e.rebuilds.WaitN(ctx, min(len(page), rebuildBurst)); err != nil {
+			return err
+		}
+		return send(page)
+	})
+}
+
+// install takes the rows of a rebuild, while there is room for them.
+func (r *replica) install(next func() ([]byte, error)) error {
+	return r.rows.Install(func() ([]byte, error) {
+		if r.k.e.room.Load() != ample {
+			return nil, ErrFull
+		}
+		return next()
+	})
+}

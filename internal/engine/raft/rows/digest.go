@@ -1,0 +1,76 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+)
+
+const (
+	// digestBytes bounds the work of one digest, however large the shard is.
+	digestBytes = 1 << 20
+	keptDigests = 8
+)
+
+// A Digest sums up the rows in [From, Next). Next is nil at the last row.
+type Digest struct {
+	cluster.Digest
+	From, Next []byte
+}
+
+type digests struct {
+	busy   sync.Mutex
+	mu     sync.Mutex
+	recent []Digest
+}
+
+// Digests returns the last few digests, the newest last.
+func (r *Rows) Digests() []Digest {
+	r.digests.mu.Lock()
+	defer r.digests.mu.Unlock()
+	return r.digests.recent
+}
+
+// startDigest sums up the rows as they are now, in the background. A replica
+// that is replaying its log skips some.
+func (r *Rows) startDigest(index uint64, from []byte) {
+	db, err := r.use()
+	if err != nil {
+		return
+	}
+	if !r.digests.busy.TryLock() {
+		db.release()
+		return
+	}
+	view, digest := db.NewSnapshot(), Digest{From: bytes.Clone(from)}
+	go func() {
+		defer r.opts.Fuse.Catch()
+		defer r.digests.busy.Unlock()
+		defer db.release()
+		defer view.Close()
+		sum, size, sizes := xxhash.New(), 0, make([]byte, 0, 2*binary.MaxVarintLen64)
+		err := r.scan(db, view, &pebble.IterOptions{LowerBound: digest.From}, func(key, value []byte) bool {
+			if size >= digestBytes {
+				digest.Next = bytes.Clone(key)
+				return false
+			}
+			size += len(key) + len(value)
+			sum.Write(binary.AppendUvarint(binary.AppendUvarint(sizes, uint64(len(key))), uint64(len(value))))
+			sum.Write(key)
+			sum.Write(value)
+			return true
+		})
+		if err != nil {
+			return
+		}
+		digest.Digest = cluster.Digest{Index: index, Sum: sum.Sum64()}
+		r.digests.mu.Lock()
+		defer r.digests.mu.Unlock()
+		r.digests.recent = append(r.digests.recent[max(0, len(r.digests.recent)+1-keptDigests):], digest)
+	}()
+}

@@ -1,0 +1,182 @@
+package rows
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	sm "github.com/lni/dragonboat/v4/statemachine"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A log entry is one of these bytes and its arguments. They are stored in
+// logs, and must not change.
+const (
+	barrierEntry = 1
+	beginEntry   = 2
+	commitEntry  = 3
+	digestEntry  = 4
+	charterEntry = 5
+)
+
+// These are the values of an entry's result. With 0, the outcome is unknown.
+const (
+	Done  = 1
+	Stale = 2
+)
+
+var be = binary.BigEndian
+
+// Barrier returns an entry that changes nothing.
+func Barrier() []byte { return []byte{barrierEntry} }
+
+// Begin returns an entry that starts an epoch. Its result is the epoch, in
+// eight big-endian bytes.
+func Begin() []byte { return []byte{beginEntry} }
+
+// AppendCommit appends an entry that writes a batch if the guard matches.
+func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte {
+	return append(appendGuard(append(entry, commitEntry), guard), batch.Bytes()...)
+}
+
+// TakeDigest returns an entry at which every replica sums up its rows from a
+// key on.
+func TakeDigest(from []byte) []byte { return append([]byte{digestEntry}, from...) }
+
+// Charter returns an entry that stores a shard's charter, unless it has one.
+// Its result is the one that is stored.
+func Charter(shard ids.Shard, charter []byte) []byte {
+	return append(be.AppendUint16([]byte{charterEntry}, uint16(shard)), charter...)
+}
+
+const guardSize = 16
+
+func appendGuard(data []byte, guard engine.Guard) []byte {
+	return be.AppendUint64(be.AppendUint64(data, guard.Epoch), guard.Seq)
+}
+
+func parseGuard(data []byte) engine.Guard {
+	return engine.Guard{Epoch: be.Uint64(data), Seq: be.Uint64(data[8:])}
+}
+
+func readState(db *pebble.DB) (applied uint64, guard engine.Guard, err error) {
+	state, found, err := get(db, stateKey)
+	if !found {
+		return 0, engine.Guard{}, err
+	}
+	return be.Uint64(state[guardSize:]), parseGuard(state), err
+}
+
+// Machine returns the rows as Dragonboat wants them.
+func (r *Rows) Machine(uint64, uint64) sm.IOnDiskStateMachine { return machine{r} }
+
+type machine struct{ r *Rows }
+
+func (m machine) Open(<-chan struct{}) (uint64, error) { return m.r.Applied(), nil }
+
+func (m machine) Update(entries []sm.Entry) ([]sm.Entry, error) {
+	r := m.r
+	defer r.opts.Fuse.Catch()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	db, err := r.use()
+	if err != nil {
+		return nil, err
+	}
+	defer db.release()
+	for i, entry := range entries {
+		if entry.Index > r.Applied() {
+			if entries[i].Result, err = r.apply(db, entry); err != nil {
+				return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+			}
+		}
+	}
+	return entries, nil
+}
+
+func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
+	batch := db.NewBatch()
+	defer batch.Close()
+	var err error
+	result, kind, args := sm.Result{Value: Done}, entry.Cmd[0], entry.Cmd[1:]
+	switch kind {
+	case barrierEntry, digestEntry:
+	case beginEntry:
+		r.guard = engine.Guard{Epoch: r.guard.Epoch + 1}
+		result.Data = be.AppendUint64(nil, r.guard.Epoch)
+	case commitEntry:
+		if parseGuard(args) != r.guard {
+			result.Value = Stale
+			break
+		}
+		r.guard.Seq++
+		err = write(batch, engine.BatchOf(args[guardSize:]))
+	case charterEntry:
+		var found bool
+		key := append([]byte(charterPrefix), args[:2]...)
+		if result.Data, found, err = r.Get(key); err == nil && !found {
+			result.Data, err = args[2:], batch.Set(key, args[2:], nil)
+		}
+	default:
+		err = fmt.Errorf("its kind %d is from a newer version", kind)
+	}
+	if err != nil {
+		return result, err
+	}
+	var state [guardSize + 8]byte
+	if err := batch.Set(stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), entry.Index), nil); err != nil {
+		return result, err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return result, err
+	}
+	r.applied.Store(entry.Index)
+	if kind == digestEntry {
+		r.startDigest(entry.Index, args)
+	}
+	return result, nil
+}
+
+func write(batch *pebble.Batch, writes *engine.Batch) error {
+	return writes.Each(func(op engine.Op, key, value []byte) error {
+		switch op {
+		case engine.Put:
+			return batch.Set(key, value, nil)
+		case engine.Delete:
+			return batch.Delete(key, nil)
+		}
+		if from, ok := catalogRange(key, value); ok {
+			return batch.DeleteRange(from, value, nil)
+		}
+		return nil
+	})
+}
+
+// Check returns why a batch must not enter the log, where it would stop every
+// replica, or nil.
+func Check(batch *engine.Batch) error {
+	return batch.Each(func(op engine.Op, key, _ []byte) error {
+		if op != engine.DeleteRange && (len(key) == 0 || key[0] < firstKey[0]) {
+			return fmt.Errorf("the key %q does not start with a printable character", key)
+		}
+		return nil
+	})
+}
+
+// Sync has nothing to do. Dragonboat would hold up commits for it, so the log
+// calls Flush instead, before it records a snapshot.
+func (machine) Sync() error { return nil }
+
+// Dragonboat's snapshots are empty: the rows travel ahead of them, by Export
+// and Install.
+func (machine) PrepareSnapshot() (any, error)                        { return nil, nil }
+func (machine) SaveSnapshot(any, io.Writer, <-chan struct{}) error   { return nil }
+func (machine) RecoverFromSnapshot(io.Reader, <-chan struct{}) error { return nil }
+
+// Reads go straight to the Rows, whose owner also closes them.
+func (machine) Lookup(any) (any, error) { return nil, errors.ErrUnsupported }
+func (machine) Close() error            { return nil }

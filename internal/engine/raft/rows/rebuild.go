@@ -1,0 +1,145 @@
+package rows
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+)
+
+// A rebuild fills partialDir, and takes effect when that is renamed to
+// wholeDir. After a crash, the first is dropped and the second is used.
+const (
+	currentDir = "rows"
+	partialDir = "rows.partial"
+	wholeDir   = "rows.whole"
+)
+
+const pageBytes = 256 << 10
+
+// Export sends all rows as they are now, in pages. It reads rows and not
+// files, so that damage is found here instead of being copied.
+func (r *Rows) Export(send func(page []byte) error) error {
+	db, err := r.use()
+	if err != nil {
+		return err
+	}
+	defer db.release()
+	view := db.NewSnapshot()
+	defer view.Close()
+	// An iterator for each page keeps replaced files from being held to the end.
+	for from, more := []byte(nil), true; more; {
+		page := engine.BatchOf(make([]byte, 0, pageBytes+pageBytes/8))
+		more = false
+		err := r.scan(db, view, &pebble.IterOptions{LowerBound: from}, func(key, value []byte) bool {
+			if more = len(page.Bytes()) >= pageBytes; more {
+				from = bytes.Clone(key)
+			} else {
+				page.Add(engine.Put, key, value)
+			}
+			return !more
+		})
+		if err != nil {
+			return err
+		}
+		if err := send(page.Bytes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Install reads the pages of an Export until next returns io.EOF. When it
+// succeeds, the rows on disk are at least as new as those.
+func (r *Rows) Install(next func() (page []byte, err error)) error {
+	if !r.rebuilding.TryLock() {
+		return errors.New("another rebuild is under way")
+	}
+	defer r.rebuilding.Unlock()
+	if r.current.Load().closing.Load() {
+		return fuse.ErrClosed
+	}
+	applied, err := r.fill(next)
+	if err == nil {
+		err = r.swap(applied)
+	}
+	r.opts.Fuse.Fence()
+	if err := errors.Join(err, os.RemoveAll(r.path(partialDir))); err != nil {
+		return err
+	}
+	return r.Flush()
+}
+
+func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
+	db, err := r.openPebble(partialDir)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	for {
+		page, err := next()
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		batch := db.NewBatch()
+		if err := errors.Join(write(batch, engine.BatchOf(page)), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			return 0, err
+		}
+	}
+	applied, _, err = readState(db)
+	return applied, errors.Join(err, db.Flush())
+}
+
+// swap puts the new rows in place, unless the old have overtaken them.
+func (r *Rows) swap(applied uint64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if applied <= r.Applied() {
+		return nil
+	}
+	err := r.current.Load().close()
+	if err == nil {
+		err = r.rename(partialDir, wholeDir)
+	}
+	if err == nil {
+		err = r.finishInstall()
+	}
+	if err == nil {
+		err = r.open()
+	}
+	if err != nil {
+		r.opts.Fuse.Blow(err)
+	}
+	return err
+}
+
+func (r *Rows) finishInstall() error {
+	if _, err := os.Stat(r.path(wholeDir)); errors.Is(err, os.ErrNotExist) {
+		return os.RemoveAll(r.path(partialDir))
+	} else if err != nil {
+		return err
+	}
+	if err := os.RemoveAll(r.path(currentDir)); err != nil {
+		return err
+	}
+	return r.rename(wholeDir, currentDir)
+}
+
+func (r *Rows) rename(from, to string) error {
+	r.opts.Fuse.Fence()
+	if err := os.Rename(r.path(from), r.path(to)); err != nil {
+		return err
+	}
+	dir, err := os.Open(r.opts.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,295 @@
+// Package rows is a replica's state machine: one Pebble database.
+//
+// Pebble keeps no log of its own here, and never syncs for a commit. The rows
+// on disk are those of some committed log index, which they record, and Raft
+// replays the rest. They may also be ahead of the replica's log, because a
+// rebuild installs them before Raft hears of it.
+package rows
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+)
+
+// ErrUnreadable wraps the failure of rows that Pebble cannot read back.
+var ErrUnreadable = errors.New("the rows are unreadable")
+
+// The engine's own records sort before firstKey, and the catalog's from it on.
+var (
+	stateKey      = []byte("\x00state")
+	charterPrefix = "\x00charter"
+	firstKey      = []byte(" ")
+)
+
+// Options configure Rows.
+type Options struct {
+	Dir      string
+	Cache    *pebble.Cache // shared by a node's replicas; memtables count against it
+	MemTable uint64        // bytes
+	Fuse     *fuse.Fuse
+	Log      *slog.Logger
+}
+
+// Rows are one replica's rows.
+type Rows struct {
+	opts    Options
+	current atomic.Pointer[database]
+	applied atomic.Uint64
+
+	mu    sync.Mutex // held to write, to swap the database and to close it
+	guard engine.Guard
+
+	rebuilding sync.Mutex
+	digests    digests
+}
+
+// A database counts its users, because Pebble must not be closed under them.
+// A read-write lock would deadlock a Get inside a Scan against a close.
+type database struct {
+	*pebble.DB
+	users   atomic.Int64
+	closing atomic.Bool
+}
+
+// Open opens or creates the rows.
+func Open(opts Options) (*Rows, error) {
+	r := &Rows{opts: opts}
+	if err := r.finishInstall(); err != nil {
+		return nil, err
+	}
+	return r, r.open()
+}
+
+func (r *Rows) path(name string) string { return filepath.Join(r.opts.Dir, name) }
+
+func (r *Rows) open() error {
+	db, err := r.openPebble(currentDir)
+	if err != nil {
+		return err
+	}
+	applied, guard, err := readState(db)
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	r.guard = guard
+	r.applied.Store(applied)
+	r.current.Store(&database{DB: db})
+	return nil
+}
+
+func (r *Rows) openPebble(name string) (*pebble.DB, error) {
+	opts := &pebble.Options{
+		Cache:                       r.opts.Cache,
+		FS:                          fencedFS{vfs.Default, r.opts.Fuse},
+		Logger:                      pebbleLog{r.opts},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		MemTableSize:                r.opts.MemTable,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       2,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                4096,
+		FlushDelayDeleteRange:       10 * time.Second,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = r.unreadable(info.Details) },
+			BackgroundError: r.backgroundError,
+		},
+	}
+	opts.TargetFileSizes[0] = 4 << 20
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	opts.Levels[0].IndexBlockSize = 32 << 10
+	return pebble.Open(r.path(name), opts)
+}
+
+// unreadable stops the replica, which would otherwise go on without some rows.
+func (r *Rows) unreadable(err error) error {
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		r.opts.Fuse.Blow(err)
+	}
+	return err
+}
+
+// backgroundError stops the replica too, or Pebble would retry without pause.
+func (r *Rows) backgroundError(err error) {
+	switch {
+	case errors.Is(err, pebble.ErrCancelledCompaction):
+	case pebble.IsCorruptionError(err):
+		_ = r.unreadable(err)
+	default:
+		r.opts.Fuse.Blow(err)
+	}
+}
+
+// use returns the database, which the caller must release.
+func (r *Rows) use() (*database, error) {
+	db := r.current.Load()
+	db.users.Add(1)
+	if db.closing.Load() {
+		db.release()
+		return nil, fuse.ErrClosed
+	}
+	return db, nil
+}
+
+func (db *database) release() { db.users.Add(-1) }
+
+func (db *database) close() error {
+	if db.closing.Swap(true) {
+		return nil
+	}
+	for db.users.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	return db.Close()
+}
+
+// Applied returns the log index that the rows are at.
+func (r *Rows) Applied() uint64 { return r.applied.Load() }
+
+// Flush makes all that has been applied durable. It does not hold up writes.
+func (r *Rows) Flush() error {
+	db, err := r.use()
+	if err != nil {
+		return err
+	}
+	defer db.release()
+	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-r.opts.Fuse.Blown():
+		return r.opts.Fuse.Err()
+	}
+}
+
+// Close waits for the readers to notice, and closes the database.
+func (r *Rows) Close() error {
+	r.rebuilding.Lock()
+	defer r.rebuilding.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current.Load().close()
+}
+
+// Get implements engine.Reader.
+func (r *Rows) Get(key []byte) ([]byte, bool, error) {
+	db, err := r.use()
+	if err != nil {
+		return nil, false, err
+	}
+	defer db.release()
+	value, found, err := get(db.DB, key)
+	return value, found, r.unreadable(err)
+}
+
+func get(db *pebble.DB, key []byte) ([]byte, bool, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return bytes.Clone(value), true, closer.Close()
+}
+
+// Scan implements engine.Reader.
+func (r *Rows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	from, ok := catalogRange(from, to)
+	if !ok {
+		return nil
+	}
+	db, err := r.use()
+	if err != nil {
+		return err
+	}
+	defer db.release()
+	return r.scan(db, db.DB, &pebble.IterOptions{LowerBound: from, UpperBound: to}, visit)
+}
+
+// catalogRange keeps a range off the engine's own records, and reports whether
+// anything is left of it.
+func catalogRange(from, to []byte) ([]byte, bool) {
+	if bytes.Compare(from, firstKey) < 0 {
+		from = firstKey
+	}
+	return from, bytes.Compare(from, to) < 0
+}
+
+// scan walks db or a snapshot of it, and gives up when db wants to close.
+func (r *Rows) scan(db *database, view pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) bool) (err error) {
+	iter, err := view.NewIter(bounds)
+	if err != nil {
+		return r.unreadable(err)
+	}
+	defer func() { err = errors.Join(err, r.unreadable(iter.Close())) }()
+	for iter.First(); iter.Valid(); iter.Next() {
+		if db.closing.Load() {
+			return fuse.ErrClosed
+		}
+		value, err := iter.ValueAndErr()
+		if err != nil {
+			return r.unreadable(err)
+		}
+		if !visit(iter.Key(), value) {
+			break
+		}
+	}
+	return nil
+}
+
+type pebbleLog struct{ opts Options }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.opts.Log.Warn("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	causes := []error{fmt.Errorf("pebble: "+format, args...)}
+	for _, arg := range args {
+		if err, ok := arg.(error); ok {
+			causes = append(causes, err)
+		}
+	}
+	l.opts.Fuse.Halt(errors.Join(causes...))
+}
+
+// fencedFS keeps a Pebble that could not be closed away from its successor's
+// files. The engine locks the whole directory, so Pebble need not.
+type fencedFS struct {
+	vfs.FS
+	fuse *fuse.Fuse
+}
+
+func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.fuse.Fence()
+	return fs.FS.Create(name, category)
+}
+
+func (fs fencedFS) Remove(name string) error {
+	fs.fuse.Fence()
+	return fs.FS.Remove(name)
+}

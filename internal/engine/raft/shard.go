@@ -1,0 +1,124 @@
+package raft
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lni/dragonboat/v4/client"
+	sm "github.com/lni/dragonboat/v4/statemachine"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+)
+
+const commitPatience = 3 * time.Second
+
+var (
+	errNotLeading = errors.New("this node does not lead the shard")
+	errTimeout    = errors.New("the commit timed out")
+
+	barrier = rows.Barrier()
+)
+
+// A shard is a replica during one term in which it leads.
+type shard struct {
+	engine.Reader
+	r       *replica
+	term    uint64
+	began   time.Time
+	ctx     context.Context
+	end     context.CancelFunc
+	session *client.Session
+
+	order  sync.Mutex // held to propose
+	buffer []byte     // Dragonboat copies what it is given
+}
+
+func newShard(ctx context.Context, r *replica, term uint64) *shard {
+	s := &shard{Reader: r.rows, r: r, term: term, began: time.Now(), session: r.host.GetNoOPSession(r.k.group())}
+	s.ctx, s.end = context.WithCancel(ctx)
+	return s
+}
+
+// Begin implements engine.Shard.
+func (s *shard) Begin(ctx context.Context) (uint64, error) {
+	s.order.Lock()
+	wait := s.propose(rows.Begin())
+	s.order.Unlock()
+	result, err := wait(ctx.Done())
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(result.Data), nil
+}
+
+// Commit implements engine.Shard. On a full disk it still takes empty batches,
+// so that reads can be confirmed.
+func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	err := rows.Check(batch)
+	if s.r.k.e.room.Load() != ample && len(batch.Bytes()) > 0 {
+		err = ErrFull
+	}
+	if err != nil {
+		return func() error { return err }
+	}
+	s.order.Lock()
+	defer s.order.Unlock()
+	s.buffer = rows.AppendCommit(s.buffer[:0], guard, batch)
+	wait := s.propose(s.buffer)
+	return func() error {
+		_, err := wait(nil)
+		return err
+	}
+}
+
+// do commits one of the engine's own entries.
+func (s *shard) do(entry []byte) (sm.Result, error) {
+	s.order.Lock()
+	wait := s.propose(entry)
+	s.order.Unlock()
+	return wait(nil)
+}
+
+func (s *shard) propose(entry []byte) (wait func(abandon <-chan struct{}) (sm.Result, error)) {
+	refuse := func(err error) func(<-chan struct{}) (sm.Result, error) {
+		return func(<-chan struct{}) (sm.Result, error) { return sm.Result{}, err }
+	}
+	if s.ctx.Err() != nil {
+		return refuse(errNotLeading)
+	}
+	request, err := s.r.user.Propose(s.session, entry, commitPatience)
+	if err != nil {
+		return refuse(err)
+	}
+	deadline := time.Now().Add(commitPatience)
+	return func(abandon <-chan struct{}) (sm.Result, error) {
+		// Dragonboat's own clock stops while the disk hangs.
+		timeout := time.NewTimer(max(time.Until(deadline), time.Millisecond))
+		defer timeout.Stop()
+		select {
+		case outcome := <-request.AppliedC():
+			request.Release()
+			switch result := outcome.GetResult(); {
+			case outcome.Completed() && result.Value == rows.Done:
+				return result, nil
+			case outcome.Completed() && result.Value == rows.Stale:
+				return result, engine.ErrStale
+			case outcome.Timeout():
+				return result, errTimeout
+			default:
+				return result, fmt.Errorf("the commit was cut short: %w", errNotLeading)
+			}
+		case <-s.ctx.Done():
+			return sm.Result{}, errNotLeading
+		case <-abandon:
+			return sm.Result{}, context.Canceled
+		case <-timeout.C:
+			return sm.Result{}, errTimeout
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package raft
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+)
+
+const (
+	// A new leader changes nothing for this long, so that all views can catch up.
+	settle = time.Second
+	// A handover that fails holds up commits for an election timeout, so one
+	// that is only for balance is not tried again soon.
+	balanceRetry = 10 * time.Second
+	resignRetry  = time.Second
+
+	changePatience = time.Second
+	digestEvery    = time.Second
+)
+
+// A steward does a leader's share of running the cluster.
+type steward struct {
+	*replica
+	handedOver time.Time
+	digested   time.Time
+}
+
+func (st *steward) work(view cluster.View) {
+	s, self := st.leading.Load(), st.k.e.self.URL
+	if s == nil {
+		return
+	}
+	if st.resign.Swap(0) == s.term {
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry)
+		return
+	}
+	if st.k.shard == 0 {
+		st.charter(s, view)
+	}
+	if time.Since(s.began) < settle {
+		return
+	}
+	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
+	switch {
+	case changing && change.URL == self:
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry)
+	case changing:
+		st.change(s, view.Members[st.k.shard].Version, change)
+	default:
+		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry) {
+			return
+		}
+	}
+	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
+		st.digested = time.Now()
+		_, _ = s.do(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // the next one makes up for it
+	}
+}
+
+// handOver asks another voter to lead, unless this term's last try was recent.
+func (st *steward) handOver(s *shard, to string, retry time.Duration) bool {
+	id := st.k.members().At(to)
+	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
+		return false
+	}
+	st.handedOver = time.Now()
+	err := st.host.RequestLeaderTransfer(st.k.group(), id)
+	st.k.log.Info("handing over the lead", "to", to, "error", err)
+	return true
+}
+
+// change takes one step from the member list with this version.
+func (st *steward) change(s *shard, version uint64, c cluster.Change) {
+	ctx, cancel := context.WithTimeout(s.ctx, changePatience)
+	defer cancel()
+	var err error
+	switch c.Action {
+	case cluster.Add:
+		err = st.host.SyncRequestAddNonVoting(ctx, st.k.group(), c.ID, c.URL, version)
+	case cluster.Remove:
+		err = st.host.SyncRequestDeleteReplica(ctx, st.k.group(), c.ID, version)
+	case cluster.Promote:
+		// Commits wait for this one. Then any log with a write that counted on the
+		// new voter also knows that it is one, and the start gate will ask it.
+		s.order.Lock()
+		err = st.host.SyncRequestAddReplica(ctx, st.k.group(), c.ID, c.URL, version)
+		s.order.Unlock()
+	}
+	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", err)
+}
+
+// charter places the shards that have no members yet. Each charter goes through
+// shard 0's log, so that a shard cannot be founded in two places.
+func (st *steward) charter(s *shard, view cluster.View) {
+	for {
+		shard, members, ok := view.NextCharter()
+		if !ok {
+			return
+		}
+		proposed, err := json.Marshal(members)
+		if err != nil {
+			return
+		}
+		result, err := s.do(rows.Charter(shard, proposed))
+		var stored cluster.Members
+		if err != nil || json.Unmarshal(result.Data, &stored) != nil {
+			return
+		}
+		st.k.e.peers.Learn(shard, stored)
+		view = st.k.e.peers.View()
+	}
+}

@@ -1,0 +1,249 @@
+// Package wire carries one replica's Raft traffic over its node's HTTP port, on
+// connections that are upgraded from HTTP/1.1. Each peer has its own
+// connection and goroutine, so one that stalls holds up no other.
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/raftio"
+	pb "github.com/lni/dragonboat/v4/raftpb"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+)
+
+const (
+	dialPatience    = 2 * time.Second
+	messagePatience = 2 * time.Second
+	rebuildPatience = 20 * time.Second
+	redialAfter     = 50 * time.Millisecond
+)
+
+// Options configure a Transport.
+type Options struct {
+	Path   string      // where every node serves this shard's Transport
+	Header http.Header // says who is calling
+	Fuse   *fuse.Fuse
+	Log    *slog.Logger
+
+	// Allow sees each message, on its way in or out, and may have it dropped.
+	Allow func(*pb.Message) bool
+	// Export and Install move the rows, ahead of each of Dragonboat's snapshots.
+	Export  func(ctx context.Context, send func(page []byte) error) error
+	Install func(next func() (page []byte, err error)) error
+}
+
+// A Transport is both Dragonboat's transport and its factory.
+type Transport struct {
+	opts       Options
+	onMessages raftio.MessageHandler
+	onChunk    raftio.ChunkHandler
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	delivery sync.RWMutex // held by Close, since a closed Dragonboat must not be called
+}
+
+// New returns a transport for one NodeHost.
+func New(opts Options) *Transport {
+	t := &Transport{opts: opts}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Create implements config.TransportFactory.
+func (t *Transport) Create(_ config.NodeHostConfig, onMessages raftio.MessageHandler, onChunk raftio.ChunkHandler) raftio.ITransport {
+	t.onMessages, t.onChunk = onMessages, onChunk
+	return t
+}
+
+// Validate implements config.TransportFactory. The configuration checks URLs.
+func (t *Transport) Validate(url string) bool { return url != "" }
+
+// Name implements raftio.ITransport.
+func (t *Transport) Name() string { return protocol }
+
+// Start implements raftio.ITransport. The node's HTTP server does the listening.
+func (t *Transport) Start() error { return nil }
+
+// Cut ends all traffic at once, and for good.
+func (t *Transport) Cut() { t.cancel() }
+
+// Close implements raftio.ITransport.
+func (t *Transport) Close() error {
+	t.Cut()
+	t.delivery.Lock()
+	defer t.delivery.Unlock()
+	return nil
+}
+
+func (t *Transport) deliver(handle func() error) error {
+	t.delivery.RLock()
+	defer t.delivery.RUnlock()
+	if err := t.ctx.Err(); err != nil {
+		return err
+	}
+	return handle()
+}
+
+func (t *Transport) allowed(messages []pb.Message) []pb.Message {
+	return slices.DeleteFunc(messages, func(m pb.Message) bool { return !t.opts.Allow(&m) })
+}
+
+// ServeHTTP takes a connection from a peer's Transport.
+func (t *Transport) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	in, err := accept(w, r)
+	if in == nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	defer in.conn.Close()
+	defer context.AfterFunc(t.ctx, func() { in.conn.Close() })()
+	if err == nil {
+		err = t.opts.Fuse.Do(func() error { return t.receive(in) })
+	}
+	t.opts.Log.Debug("connection ended", "error", err)
+}
+
+func (t *Transport) receive(in *receiver) error {
+	for {
+		kind, payload, err := in.next()
+		if err != nil {
+			return err
+		}
+		if kind == rowsFrame {
+			return t.receiveRebuild(in, payload)
+		}
+		var batch pb.MessageBatch
+		if err := batch.Unmarshal(payload); err != nil {
+			return err
+		}
+		batch.Requests = t.allowed(batch.Requests)
+		if err := t.deliver(func() error { t.onMessages(batch); return nil }); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveRebuild installs the rows, and only then lets Dragonboat see the
+// snapshot that stands for them.
+func (t *Transport) receiveRebuild(in *receiver, payload []byte) error {
+	kind, first := byte(rowsFrame), true
+	err := t.opts.Install(func() (_ []byte, err error) {
+		if !first {
+			kind, payload, err = in.next()
+		}
+		if first = false; err == nil && kind != rowsFrame {
+			err = io.EOF
+		}
+		return payload, err
+	})
+	for err == nil {
+		var chunk pb.Chunk
+		if err := chunk.Unmarshal(payload); err != nil {
+			return err
+		}
+		err = t.deliver(func() error {
+			if !t.onChunk(chunk) {
+				return errors.New("the snapshot was refused")
+			}
+			return nil
+		})
+		if err != nil {
+			break
+		}
+		if chunk.IsLastChunk() {
+			return in.ack(installed)
+		}
+		_, payload, err = in.next()
+	}
+	t.opts.Log.Warn("rebuild failed", "error", err)
+	return err
+}
+
+// GetConnection implements raftio.ITransport.
+func (t *Transport) GetConnection(_ context.Context, target string) (raftio.IConnection, error) {
+	return &link{t: t, url: target + t.opts.Path}, nil
+}
+
+// A link is the way to one peer. It never fails, because Dragonboat would then
+// shun the peer for seconds. It redials, and meanwhile drops messages, which
+// Raft expects.
+type link struct {
+	t      *Transport
+	url    string
+	out    *sender
+	failed time.Time
+}
+
+func (l *link) Close() {
+	if l.out != nil {
+		l.out.conn.Close()
+		l.out = nil
+	}
+}
+
+func (l *link) SendMessageBatch(batch pb.MessageBatch) error {
+	if batch.Requests = l.t.allowed(batch.Requests); len(batch.Requests) == 0 {
+		return nil
+	}
+	if l.out != nil && l.send(&batch) || time.Since(l.failed) < redialAfter {
+		return nil
+	}
+	var err error
+	if l.out, err = dial(l.t.ctx, l.url, l.t.opts.Header, messagePatience); err != nil || !l.send(&batch) {
+		l.failed = time.Now()
+	}
+	return nil
+}
+
+func (l *link) send(batch *pb.MessageBatch) bool {
+	err := l.out.send(messagesFrame, batch.SizeUpperLimit(), batch.MarshalTo)
+	if err != nil {
+		l.Close()
+	}
+	return err == nil
+}
+
+// GetSnapshotConnection implements raftio.ITransport.
+func (t *Transport) GetSnapshotConnection(_ context.Context, target string) (raftio.ISnapshotConnection, error) {
+	out, err := dial(t.ctx, target+t.opts.Path, t.opts.Header, rebuildPatience)
+	return &rebuild{t, target, out}, err
+}
+
+type rebuild struct {
+	t      *Transport
+	target string
+	out    *sender
+}
+
+func (r *rebuild) Close() { r.out.conn.Close() }
+
+// SendChunk sends the rows first. They are read after the snapshot was taken,
+// so they are at least as new. It returns from the last chunk only when all is
+// installed, or Dragonboat would start over.
+func (r *rebuild) SendChunk(chunk pb.Chunk) error {
+	if chunk.ChunkId == 0 {
+		r.t.opts.Log.Info("rebuilding a replica", "node", r.target)
+		err := r.t.opts.Export(r.t.ctx, func(page []byte) error {
+			return r.out.send(rowsFrame, len(page), func(frame []byte) (int, error) { return copy(frame, page), nil })
+		})
+		if err != nil {
+			return fmt.Errorf("sending rows: %w", err)
+		}
+	}
+	if err := r.out.send(chunkFrame, chunk.Size(), chunk.MarshalTo); err != nil || !chunk.IsLastChunk() {
+		return err
+	}
+	<-r.out.ended
+	return r.out.err
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/collector"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// lead takes one epoch after another, for as long as the engine says to try.
+// Nothing in memory outlives an epoch.
+func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
+	for rest := time.Duration(0); clock.Sleep(ctx, rest); {
+		began := time.Now()
+		if err := n.runEpoch(ctx, id, rows); ctx.Err() == nil {
+			n.log.Warn("the epoch has ended", "shard", id, "error", err)
+		}
+		if rest = min(2*rest+10*time.Millisecond, time.Second); time.Since(began) > time.Second {
+			rest = 0
+		}
+	}
+}
+
+func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) error {
+	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
+		Shard: id, Clock: &n.clock,
+		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
+	})
+	if err != nil {
+		return err
+	}
+	loop, log := arbiter.NewLoop(order), n.log.With("shard", id)
+	local := &server.Local{
+		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers()},
+		Collector: &collector.Collector{
+			Shard: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(),
+			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
+			Trouble: func() error { return n.engine.Trouble(id) },
+		},
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return loop.Run(ctx) })
+	group.Go(func() error {
+		if err := local.Start(ctx, n.config.Shards); err != nil {
+			return err
+		}
+		log.Info("arbitrating")
+		defer n.router.Lead(local)()
+		group.Go(func() error {
+			chore.Run(ctx, log, local.Chores(collector.DefaultSizes.Batch))
+			return nil
+		})
+		// Grants need no bucket. The collector does, and the wrong one would
+		// confirm every DELETE while the objects stay in the right one.
+		select {
+		case <-n.bucketsChecked:
+			chore.Run(ctx, log, local.Collector.Chores())
+		case <-ctx.Done():
+		}
+		return nil
+	})
+	return group.Wait()
+}

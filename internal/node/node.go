@@ -1,0 +1,88 @@
+// Package node puts a node together: its directory, buckets, engine and
+// server, and an arbiter and a collector for each shard that it leads.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+type node struct {
+	config config.Node
+	log    *slog.Logger
+	clock  clock.System
+	layers *store.Layers
+	engine engine.Engine
+	router *server.Router
+
+	bucketsChecked chan struct{}
+}
+
+// Run serves until ctx ends or the node cannot go on.
+func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
+	n := &node{config: c, log: log, bucketsChecked: make(chan struct{})}
+	if c.Testing.ClockFile != "" {
+		n.clock.Follow(ctx, c.Testing.ClockFile)
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; stop what uses that address, or change url or listen in the config", err)
+	}
+	defer listener.Close()
+	unlock, err := lockDir(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if n.layers, err = openRepository(ctx, c, log); err != nil {
+		return err
+	}
+	replicas, err := raft.Open(raft.Options{
+		Config: c, Dir: filepath.Join(c.Dir, "catalog"), Log: log,
+		Repository: n.layers.Repository(), Founded: n.layers.Founded,
+	})
+	if err != nil {
+		return err
+	}
+	n.engine, n.router = replicas, server.NewRouter(c, n.layers.Repository(), replicas)
+	mux := http.NewServeMux()
+	mux.Handle("/cluster/", replicas.Handler())
+	n.router.Mount(mux)
+	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
+	group.Go(func() error { return serve(ctx, listener, mux) })
+	group.Go(func() error { return n.checkBuckets(ctx) })
+	return group.Wait()
+}
+
+func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s := &http.Server{
+		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096},
+	}
+	defer context.AfterFunc(ctx, func() { s.Close() })()
+	if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// lockDir keeps a second node out of the directory.
+func lockDir(dir string) (unlock func() error, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("dir: %w", err)
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, fmt.Errorf("dir: %w", err)
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("dir: %s is in use by another node (%w); give each node its own", dir, err)
+	}
+	return f.Close, nil
+}
+
+// openRepository finds out which repository the node belongs to. A directory
+// remembers it, so that a node can restart while the store is down. An empty
+// or damaged one learns it from the bucket.
+func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*store.Layers, error) {
+	buckets := make([]store.Bucket, len(c.Stores))
+	for i, s := range c.Stores {
+		var err error
+		if buckets[i], err = store.NewS3(s); err != nil {
+			return nil, err
+		}
+	}
+	path := filepath.Join(c.Dir, "repository")
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if name, _, _ := strings.Cut(string(text), " "); string(text) == repositoryFile(ids.Repository(name)) {
+		return store.NewLayers(ids.Repository(name), buckets), nil
+	}
+	var layers *store.Layers
+	if err := askStore(ctx, log, func(ctx context.Context) (err error) {
+		layers, err = store.Claim(ctx, buckets, c.Founders)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return layers, renameio.WriteFile(path, []byte(repositoryFile(layers.Repository())), 0o600)
+}
+
+// repositoryFile has a checksum, to tell damage from another repository's name.
+func repositoryFile(r ids.Repository) string {
+	return fmt.Sprintf("%s %08x\n", r, crc32.ChecksumIEEE([]byte(r)))
+}
+
+// checkBuckets stops the node if its buckets are another repository's.
+func (n *node) checkBuckets(ctx context.Context) error {
+	err := askStore(ctx, n.log, n.layers.CheckMarkers)
+	if err == nil {
+		close(n.bucketsChecked)
+	} else if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// askStore repeats a question until the store gives an answer.
+func askStore(ctx context.Context, log *slog.Logger, ask func(context.Context) error) error {
+	for attempt := 0; ; attempt++ {
+		askCtx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		err := ask(askCtx)
+		cancel()
+		if err == nil || errors.Is(err, store.ErrForeign) {
+			return err
+		}
+		if attempt%40 == 0 {
+			log.Warn("waiting for the store; check [[store]] in the config, and that the bucket exists", "error", err)
+		}
+		if !clock.Sleep(ctx, 250*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
