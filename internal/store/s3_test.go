@@ -2,16 +2,19 @@ package store_test
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -52,6 +55,40 @@ func TestS3OnTheLocalStore(t *testing.T) {
 			return core.NewMultipartUpload(ctx, c.Bucket, key, minio.PutObjectOptions{})
 		},
 	})
+}
+
+func TestCurlCanTransfer(t *testing.T) {
+	bucket := connect(t, localtest.Bucket(t))
+	curl := func(transfer store.Transfer, args ...string) string {
+		for name, value := range transfer.Headers {
+			args = append(args, "-H", name+": "+value)
+		}
+		out, err := exec.Command("curl", append(args, "-sS", "-m", "60", transfer.URL)...).Output()
+		if err != nil {
+			t.Fatalf("curl %v: %v", args, err)
+		}
+		return string(out)
+	}
+	// Above 1 MiB, curl waits for "100 Continue".
+	for _, size := range []int{0, 100, 2 << 20} {
+		path, data := filepath.Join(t.TempDir(), "layer"), make([]byte, size)
+		rand.Read(data)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for _, how := range [][]string{{"-T", path}, {"-X", "PUT", "--data-binary", "@" + path}} {
+			key := rand.Text()
+			put, putErr := bucket.PresignPut(key, int64(size), sha256.Sum256(data), time.Hour)
+			get, getErr := bucket.PresignGet(key, time.Hour)
+			if err := errors.Join(putErr, getErr); err != nil {
+				t.Fatal(err)
+			}
+			how = append(how, "-o", os.DevNull, "-w", "%{http_code} ")
+			if got := curl(put, how...) + curl(put, how...); got != "200 412 " || curl(get) != string(data) {
+				t.Errorf("%v with %d bytes: got %s, want 200 412 and the same bytes back", how, size, got)
+			}
+		}
+	}
 }
 
 func TestAWrongBucketDecidesNothing(t *testing.T) {
