@@ -49,15 +49,12 @@ type tuning struct {
 	// rebuildRate is how many bytes of rows a node sends a second.
 	rebuildRate rate.Limit
 	space       func(dir string) (free, total uint64, err error)
-	// admit has the last word on each pass.
-	admit func(cluster.Pass) cluster.Pass
 }
 
 var defaults = tuning{
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
 	rebuildRate: 48 << 20,
 	space:       diskSpace,
-	admit:       func(pass cluster.Pass) cluster.Pass { return pass },
 }
 
 // tick is how often the slow work is looked at. No commit waits for it.

@@ -79,10 +79,7 @@ func TestALeaderThatIsCutOffStopsLeading(t *testing.T) {
 	old := c.leading(0)
 	epoch, err := old.Begin(t.Context())
 	c.must(err)
-	old.node.ignore(c.nodes...)
-	for _, n := range c.others(old.node) {
-		n.ignore(old.node)
-	}
+	c.isolate("/", old.node)
 	if err := old.Commit(engine.Guard{Epoch: epoch}, put("a", "lost"))(); err == nil {
 		t.Fatal("a leader with no followers committed")
 	}

@@ -15,6 +15,10 @@ import (
 // muster deposes the leader, which then costs an election.
 const vouchPatience = 2 * time.Second
 
+// damagePatience is how long a damaged replica waits to be rebuilt before it
+// tries its own data again, which may be all there is.
+const damagePatience = 30 * time.Second
+
 // awaitPass holds a replica at the start gate. since is a time after its last
 // run ended.
 func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
@@ -33,6 +37,10 @@ func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (clust
 		}
 		if err := d.fuse.Err(); err != nil && k.damage == nil {
 			return cluster.Pass{}, err
+		}
+		if k.damage != nil && time.Since(began) > damagePatience {
+			k.damage = nil
+			break
 		}
 		pass, err := k.tryPass(ctx, d, since, time.Since(began) < vouchPatience)
 		if err == nil {

@@ -50,6 +50,7 @@ type testNode struct {
 
 	mu    sync.Mutex
 	deaf  map[string]bool // to these nodes
+	path  string          // when they ask for this
 	conns map[net.Conn]bool
 }
 
@@ -88,7 +89,7 @@ func (c *testCluster) addNode() *testNode {
 
 func (n *testNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.mu.Lock()
-	deaf := n.deaf[gossip.CallerOf(r).URL]
+	deaf := n.deaf[gossip.CallerOf(r).URL] && strings.HasPrefix(r.URL.Path, n.path)
 	n.conns[r.Context().Value(connKey{}).(net.Conn)] = true
 	n.mu.Unlock()
 	if e := n.engine.Load(); e != nil && !deaf {
@@ -98,11 +99,22 @@ func (n *testNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// ignore makes the node refuse these nodes' connections, and no others.
-func (n *testNode) ignore(others ...*testNode) {
+// isolate cuts the traffic under a path between some nodes and all the others.
+// With no nodes, it heals the network.
+func (c *testCluster) isolate(path string, side ...*testNode) {
+	for _, n := range c.nodes {
+		if slices.Contains(side, n) {
+			n.ignore(path, c.others(side...))
+		} else {
+			n.ignore(path, side)
+		}
+	}
+}
+
+func (n *testNode) ignore(path string, others []*testNode) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.deaf = map[string]bool{}
+	n.deaf, n.path = map[string]bool{}, path
 	for _, other := range others {
 		n.deaf[other.url] = true
 	}
@@ -196,8 +208,8 @@ func (c *testCluster) up() []*testNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n.engine.Load() == nil })
 }
 
-func (c *testCluster) others(n *testNode) []*testNode {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(other *testNode) bool { return other == n })
+func (c *testCluster) others(but ...*testNode) []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return slices.Contains(but, n) })
 }
 
 func (c *testCluster) must(err error) {

@@ -154,7 +154,7 @@ func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
 			return err
 		}
 	}
-	r, err := k.start(d, k.e.tuning.admit(pass))
+	r, err := k.start(d, pass)
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func (r *Rows) startDigest(index uint64, from []byte) {
 		db.release()
 		return
 	}
-	view, digest := db.NewSnapshot(), Digest{From: bytes.Clone(from)}
+	view, digest := db.NewSnapshot(), Digest{From: append([]byte(nil), from...)} // Pebble wants nil for no bound
 	go func() {
 		defer r.opts.Fuse.Catch()
 		defer r.digests.busy.Unlock()

@@ -171,11 +171,19 @@ func Check(batch *engine.Batch) error {
 // calls Flush instead, before it records a snapshot.
 func (machine) Sync() error { return nil }
 
-// Dragonboat's snapshots are empty: the rows travel ahead of them, by Export
+// Dragonboat's snapshots have no rows: those travel ahead of them, by Export
 // and Install.
 func (machine) PrepareSnapshot() (any, error)                        { return nil, nil }
-func (machine) SaveSnapshot(any, io.Writer, <-chan struct{}) error   { return nil }
 func (machine) RecoverFromSnapshot(io.Reader, <-chan struct{}) error { return nil }
+
+// SaveSnapshot writes a few bytes, because Dragonboat takes a snapshot with
+// none for one that it has already used.
+func (machine) SaveSnapshot(_ any, w io.Writer, _ <-chan struct{}) error {
+	if _, err := io.WriteString(w, "the rows were sent ahead"); err != nil {
+		return sm.ErrSnapshotStreaming
+	}
+	return nil
+}
 
 // Reads go straight to the Rows, whose owner also closes them.
 func (machine) Lookup(any) (any, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,240 @@
+package raft
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lni/dragonboat/v4/raftio"
+	pb "github.com/lni/dragonboat/v4/raftpb"
+	sm "github.com/lni/dragonboat/v4/statemachine"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// noise returns text that does not compress.
+func noise(size int) string {
+	var text strings.Builder
+	for text.Len() < size {
+		text.WriteString(rand.Text())
+	}
+	return text.String()
+}
+
+func flipBit(path string) error {
+	data, err := os.ReadFile(path)
+	if len(data) > 0 {
+		data[len(data)/2] ^= 4
+	}
+	return errors.Join(err, os.WriteFile(path, data, 0o644))
+}
+
+func cutInHalf(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Truncate(path, info.Size()/2)
+}
+
+// spoil harms the files of a stopped node's replica that match a pattern.
+func (n *testNode) spoil(id ids.Shard, pattern string, harm func(path string) error) {
+	n.c.Helper()
+	paths, err := filepath.Glob(filepath.Join(n.dir, fmt.Sprintf(shardDir, id), "replica-*", pattern))
+	if len(paths) == 0 {
+		n.c.Fatalf("no file matches %s (%v)", pattern, err)
+	}
+	for _, path := range paths {
+		n.c.must(harm(path))
+	}
+}
+
+// Each shard gets another kind of damage, on the same node at the same time.
+func TestDamagedReplicasAreRebuilt(t *testing.T) {
+	t.Parallel()
+	damages := []struct {
+		pattern string
+		harm    func(string) error
+	}{
+		{"tandb/node-*/*.log", flipBit}, {"tandb/node-*/*.log", cutInHalf}, {"tandb/node-*/*.index", flipBit},
+		{"tandb/node-*/MANIFEST*", flipBit}, {"tandb/node-*/CURRENT", flipBit}, {"tandb", os.RemoveAll},
+		{"rows/*.sst", flipBit}, {"rows/*.sst", os.Remove}, {"rows/MANIFEST*", flipBit}, {"rows", os.RemoveAll},
+	}
+	c, value := newCluster(t, 3, len(damages), 3), noise(100<<10)
+	c.shortLog()
+	c.start(c.nodes...)
+	n := c.nodes[0]
+	everywhere := func() error {
+		for id := range ids.Shard(len(damages)) {
+			r := n.engine.Load().running(id)
+			if r == nil {
+				return fmt.Errorf("shard %d is %+v", id, n.hosted(id))
+			}
+			got, found, err := r.rows.Get([]byte("k"))
+			if found && string(got) != value {
+				t.Fatalf("shard %d gave a wrong value", id)
+			} else if !found {
+				return fmt.Errorf("shard %d lacks the row: %v", id, err)
+			}
+		}
+		return nil
+	}
+	for id := range damages {
+		c.write(ids.Shard(id), "k", value)
+	}
+	c.settle(3)
+	c.eventually(everywhere)
+	n.stop()
+	for id, damage := range damages {
+		n.spoil(ids.Shard(id), damage.pattern, damage.harm)
+	}
+	c.must(flipBit(filepath.Join(n.dir, "members")))
+	n.start()
+	c.eventually(everywhere)
+	c.settle(3)
+}
+
+// Nothing reads the damaged row here but the digests.
+func TestDamageIsFoundWithoutARead(t *testing.T) {
+	t.Parallel()
+	c, value := newCluster(t, 3, 1, 3), noise(100<<10)
+	c.start(c.nodes...)
+	n := c.others(c.write(0, "k", value))[0]
+	n.awaitRow("k", value)
+	n.stop()
+	n.spoil(0, "rows/*.sst", flipBit)
+	var witness string
+	n.spoil(0, "rows", func(path string) error {
+		witness = path + ".witness"
+		return os.WriteFile(witness, nil, 0o644)
+	})
+	n.start()
+	c.eventually(func() error {
+		if _, err := os.Stat(witness); err == nil {
+			return errors.New("the damaged replica is still there")
+		}
+		return nil
+	})
+	n.awaitRow("k", value)
+}
+
+// The only usable log lacks a write that a damaged replica knows was committed.
+func TestACertainLossWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	a.spoil(0, "rows/*.sst", os.Remove)
+	cl.start(a, b, c)
+	b.wantStalled("was committed")
+}
+
+func TestAPanicInDragonboatStopsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	leader := c.write(0, "k", "before")
+	n := c.others(leader)[0]
+	victim, bystander := n.engine.Load().running(0), n.engine.Load().running(1)
+	forger := wire.New(wire.Options{
+		Path: raftPath + "0", Header: leader.engine.Load().self.Header(), Allow: func(*pb.Message) bool { return true },
+	})
+	defer forger.Close()
+	link, err := forger.GetConnection(t.Context(), n.url)
+	c.must(err)
+	c.eventually(func() error {
+		c.must(link.SendMessageBatch(pb.MessageBatch{DeploymentId: 1, BinVer: raftio.TransportBinVersion, Requests: []pb.Message{
+			{Type: pb.Heartbeat, ShardID: 1, From: leader.hosted(0).ID, To: victim.id, Term: n.hosted(0).Term, Commit: 1 << 40},
+		}}))
+		if err := victim.fuse.Err(); err == nil || !strings.Contains(err.Error(), "invalid commitTo") {
+			return fmt.Errorf("the fuse says %v", err)
+		}
+		return nil
+	})
+	c.write(0, "k", "after")
+	n.awaitRow("k", "after")
+	if n.engine.Load().running(1) != bystander {
+		t.Error("the node's other replica stopped too")
+	}
+}
+
+func TestReplicasThatDifferAreTrouble(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	// The difference lies beyond the first digest's range.
+	c.write(0, "a", noise(1<<20))
+	n := c.others(c.write(0, "z", "right"))[0]
+	n.awaitRow("z", "right")
+	wantTrouble := func(want bool) {
+		t.Helper()
+		c.eventually(func() error {
+			lead := c.leading(0)
+			if lead == nil || (lead.node.engine.Load().Trouble(0) != nil) != want {
+				return fmt.Errorf("the leader's trouble should be %v", want)
+			}
+			return nil
+		})
+	}
+	wantTrouble(false)
+	// A bug makes one replica apply something else than the next entry.
+	c.isolate(raftPath, n)
+	r := n.engine.Load().running(0)
+	c.write(0, "z", "right")
+	machine, index := r.rows.Machine(0, 0), r.rows.Applied()
+	results, err := machine.Update([]sm.Entry{{Index: index + 1, Cmd: rows.Begin()}})
+	c.must(err)
+	guard := engine.Guard{Epoch: uint64(results[0].Result.Data[7])}
+	_, err = machine.Update([]sm.Entry{{Index: index + 2, Cmd: rows.AppendCommit(nil, guard, put("zz", "wrong"))}})
+	c.must(err)
+	c.isolate("")
+	wantTrouble(true)
+	n.stop()
+	n.wipe()
+	wantTrouble(true)
+	n.start()
+	wantTrouble(false)
+}
+
+func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	first := c.write(0, "k", "before")
+	first.free.Store(50)
+	c.eventually(func() error {
+		if c.write(0, "k", "before") == first {
+			return errors.New("the full node still leads")
+		}
+		return nil
+	})
+	for _, n := range c.nodes {
+		n.free.Store(50)
+	}
+	c.eventually(func() error {
+		err := c.try(0, func(lead *testLead, guard engine.Guard) error { return lead.Commit(guard, put("k", "before"))() })
+		if !errors.Is(err, ErrFull) {
+			return fmt.Errorf("a commit gave %v", err)
+		}
+		return nil
+	})
+	c.want(0, "k", "before")
+	for _, n := range c.nodes {
+		n.free.Store(0)
+		n.awaitState(cluster.Waiting)
+	}
+	for _, n := range c.nodes {
+		n.free.Store(1000)
+	}
+	c.want(0, "k", "before")
+	c.write(0, "k", "after")
+	first.awaitRow("k", "after")
+}

@@ -1,0 +1,219 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/lni/dragonboat/v4/raftpb"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+)
+
+// oneSurvivor sets up the loss that plain Raft suffers: A and B commit while C
+// is down, then both stop, and B's disk goes back to before the commit.
+func oneSurvivor(t *testing.T) (cl *testCluster, a, b, c *testNode) {
+	cl = newCluster(t, 3, 1, 3)
+	a, b, c = cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	cl.start(a, b, c)
+	cl.write(0, "k", "old")
+	b.awaitRow("k", "old")
+	c.awaitRow("k", "old")
+	b.stop()
+	rollBack := b.backUp()
+	b.start()
+	b.awaitRow("k", "old")
+	c.stop()
+	cl.write(0, "k", "acknowledged")
+	cl.stop(a, b)
+	rollBack()
+	return cl, a, b, c
+}
+
+func TestTwoOldDisksWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	cl.start(b, c)
+	b.wantStalled("waiting for " + a.url)
+	a.start()
+	cl.want(0, "k", "acknowledged")
+}
+
+// Here all three start, but the one with the write cannot take part in the
+// election.
+func TestTwoOldDisksDoNotOutvoteTheThird(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	cl.isolate(raftPath, a)
+	cl.start(a, b, c)
+	b.awaitState(cluster.Running)
+	c.awaitState(cluster.Running)
+	cl.wantNoLeader()
+	cl.isolate("")
+	cl.want(0, "k", "acknowledged")
+}
+
+func (n *testNode) awaitState(want cluster.State) {
+	n.c.Helper()
+	n.c.eventually(func() error {
+		if status := n.hosted(0); status.State != want {
+			return fmt.Errorf("the replica on %s is %+v, want %s", n.url, status, want)
+		}
+		return nil
+	})
+}
+
+// wantNoLeader watches shard 0 for the time of several elections.
+func (c *testCluster) wantNoLeader() {
+	c.Helper()
+	for range 30 {
+		if time.Sleep(tick); c.leading(0) != nil {
+			c.Fatalf("a leader was elected, and has k=%q", c.read(0, "k"))
+		}
+	}
+}
+
+func TestTwoEmptyDisksAreRebuiltFromTheThird(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	b.wipe()
+	c.wipe()
+	cl.start(b, c)
+	b.wantStalled("waiting for " + a.url)
+	a.start()
+	b.awaitRow("k", "acknowledged")
+	c.awaitRow("k", "acknowledged")
+}
+
+func TestEmptyDisksDoNotFoundAShardAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	n.start()
+	c.write(0, "k", "v")
+	n.stop()
+	restore := n.backUp()
+	n.wipe()
+	n.start()
+	n.wantStalled("has served before")
+	n.stop()
+	restore()
+	n.start()
+	c.want(0, "k", "v")
+}
+
+func TestAnOldOrEmptyDiskCatchesUpBesideALeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.shortLog()
+	c.start(c.nodes...)
+	n := c.others(c.write(0, "k", "first"))[0]
+	n.awaitRow("k", "first")
+	n.stop()
+	rollBack := n.backUp()
+	for round, spoil := range []func(){func() {}, rollBack, n.wipe} {
+		for i := range 10 {
+			c.write(0, "k", fmt.Sprint(round, i))
+			time.Sleep(tick / 2) // lets the log be cut
+		}
+		spoil()
+		n.start()
+		n.awaitRow("k", fmt.Sprint(round, 9))
+		n.stop()
+	}
+}
+
+// After growing from three to five, two disks from before are a majority of
+// the list that they know.
+func TestDisksFromBeforeAChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, 3)
+	old, informed, joiners := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	c.stop(c.nodes...)
+	rollBacks := []func(){old[0].backUp(), old[1].backUp()}
+	c.config.Replicas = 5
+	c.start(c.nodes...)
+	c.settle(5)
+	informed.stop()
+	c.write(0, "k", "acknowledged")
+	c.stop(c.nodes...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.start(old...)
+	old[0].wantStalled("waiting for " + informed.url)
+	// All of the outdated list is here now, and none of it has the write.
+	informed.start()
+	old[0].wantStalled("waiting for " + joiners[0].url)
+	c.start(joiners...)
+	c.want(0, "k", "acknowledged")
+	old[0].awaitRow("k", "acknowledged")
+}
+
+// One of five is out of reach, so nobody knows in which terms it has stood for
+// election, or whether the replica with the empty disk once voted for it.
+func TestForgottenVotesWithFiveReplicas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, 5)
+	c.start(c.nodes...)
+	c.settle(5)
+	followers := c.others(c.write(0, "k", "v"))
+	absent, forgetful := followers[0], followers[1]
+	absent.awaitRow("k", "v")
+	c.isolate("/", absent)
+	candidate := absent.hosted(0)
+	forgetful.stop()
+	forgetful.wipe()
+	forgetful.start()
+	forgetful.awaitState(cluster.Running)
+	if term := forgetful.hosted(0).Term; term <= candidate.Term {
+		t.Errorf("it started in term %d, and may have voted in %d", term, candidate.Term)
+	}
+	request := pb.Message{Type: pb.RequestVote, Term: candidate.Term + 1000, LogTerm: candidate.Log.Term, LogIndex: candidate.Log.Index}
+	if forgetful.engine.Load().running(0).allow(&request) {
+		t.Error("it would hear a candidate from before its restart")
+	}
+	forgetful.awaitRow("k", "v")
+}
+
+func TestForceStart(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	cl.start(b, c)
+	b.wantStalled("waiting for " + a.url)
+	status, err := StatusOf(t.Context(), b.url)
+	cl.must(err)
+	if len(status.Stalled) != 1 || !slices.Equal(status.Stalled[0].Drop, []string{a.url}) {
+		t.Fatalf("the stalled shards are %+v", status.Stalled)
+	}
+	cl.must(Force(t.Context(), status.Repository, status.Stalled[0]))
+	cl.want(0, "k", "old")
+	if Force(t.Context(), status.Repository, status.Stalled[0]) == nil {
+		t.Error("a shard that has a leader was forced")
+	}
+	// The replica that was given up must not bring its history back.
+	a.start()
+	cl.settle(3)
+	cl.write(0, "later", "v")
+	a.awaitRow("later", "v")
+	a.awaitRow("k", "old")
+}
+
+func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	survivor := c.write(0, "k", "v")
+	c.stop(c.others(survivor)...)
+	c.eventually(func() error {
+		status, err := StatusOf(t.Context(), survivor.url)
+		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Drop) < 2 {
+			return fmt.Errorf("the status is %+v, %v", status, err)
+		}
+		return Force(t.Context(), status.Repository, status.Stalled[0])
+	})
+	c.want(0, "k", "v")
+}

@@ -1,0 +1,107 @@
+package raft
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+func TestJoinReplaceAndAddShards(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 3)
+	c.shortLog()
+	c.config.ReplaceAfter = 2 * time.Second
+	c.start(c.nodes...)
+	for id := range ids.Shard(2) {
+		c.write(id, "k", "v")
+	}
+	c.addNode().start()
+	c.settle(3)
+
+	c.nodes[0].stop()
+	c.settle(3)
+
+	// The replicas that joined restart, and new shards do without the lost founder.
+	rest := c.up()
+	c.stop(rest...)
+	c.config.Shards = 3
+	c.start(rest...)
+	c.write(2, "k", "v")
+	c.settle(3)
+	for id := range ids.Shard(3) {
+		c.want(id, "k", "v")
+	}
+}
+
+func TestOneReplicaMovesToANewNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2, 1)
+	c.start(c.nodes...)
+	c.write(0, "k", "v")
+	c.write(1, "k", "v")
+	c.addNode().start()
+	c.settle(1)
+	c.stop(c.nodes...)
+	c.start(c.nodes...)
+	c.want(0, "k", "v")
+	c.want(1, "k", "v")
+}
+
+func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
+	t.Parallel()
+	c, value := newCluster(t, 3, 1, 3), noise(200<<10)
+	c.shortLog()
+	c.tuning.rebuildRate = 1 << 20
+	c.start(c.nodes...)
+	n := c.others(c.write(0, "first", "v"))[0]
+	n.awaitRow("first", "v")
+	n.stop()
+	for i := range 15 {
+		c.write(0, fmt.Sprint("k", i), value)
+		time.Sleep(tick / 2) // lets the log be cut
+	}
+	n.start()
+	c.eventually(func() error {
+		if paths, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "rows.partial")); len(paths) == 0 {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+	n.stop()
+	n.start()
+	// The others write all the while, and would cut the log under the rebuild.
+	for i := 0; !n.hosted(0).Ready; i++ {
+		if c.write(0, "busy", fmt.Sprint(i)); i == 3000 {
+			t.Fatal("the replica never catches up")
+		}
+		time.Sleep(tick / 5)
+	}
+	n.awaitRow("k14", value)
+	n.awaitRow("first", "v")
+}
+
+func TestTheLogIsBounded(t *testing.T) {
+	t.Parallel()
+	c, value := newCluster(t, 1, 1, 1), string(make([]byte, 2<<20))
+	c.tuning.checkpointBytes, c.tuning.keptCheckpoints = 4<<20, 1
+	c.start(c.nodes...)
+	// Tan frees files of 64 MiB.
+	for range 50 {
+		c.write(0, "k", value)
+	}
+	c.eventually(func() error {
+		c.write(0, "k", value)
+		if first, _ := filepath.Glob(filepath.Join(c.nodes[0].dir, "*", "*", "tandb", "*", "000002.log")); len(first) > 0 {
+			time.Sleep(time.Second)
+			return fmt.Errorf("%s is still there", first[0])
+		}
+		return nil
+	})
+	c.stop(c.nodes...)
+	c.start(c.nodes...)
+	c.want(0, "k", value)
+}
