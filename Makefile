@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build test lint model fuzz power-cut generate system-packages clean help
+.PHONY: build test lint model simulate fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -33,6 +33,10 @@ FUZZTIME ?= 30s
 fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 	@git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | sed 's|/[^/]*:func||' | while read -r dir name; do \
 		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) "./$$dir" || exit 1; done
+
+SCHEDULES := 1000000
+simulate: ## Simulate a million schedules; SCHEDULES=n sets how many
+	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
 	cd api && ../.tools/buf generate

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+var errStore = errors.New("the store answered 503")
+
+type object struct {
+	spread int
+	store.Listed
+	intact bool
+}
+
+// A bucket stands in for store.Layers, which starts goroutines.
+type bucket struct {
+	w       *world
+	objects *btree.BTreeG[object]
+	uploads []ids.Layer // multipart, and never completed
+	stuck   []ids.Layer // every DELETE of these fails
+}
+
+func newBucket(w *world) *bucket {
+	return &bucket{w: w, objects: btree.NewBTreeGOptions(func(a, b object) bool {
+		return cmp.Or(cmp.Compare(a.ID.Shard, b.ID.Shard), cmp.Compare(a.spread, b.spread), cmp.Compare(a.ID.Serial, b.ID.Serial)) < 0
+	}, btree.Options{NoLocks: true})}
+}
+
+func objectOf(id ids.Layer) object { return object{spread: id.Spread(), Listed: store.Listed{ID: id}} }
+
+func (b *bucket) intact(id ids.Layer) bool {
+	o, _ := b.objects.Get(objectOf(id))
+	return o.intact
+}
+
+func (b *bucket) has(id ids.Layer) bool {
+	_, found := b.objects.Get(objectOf(id))
+	return found
+}
+
+// put is create-only.
+func (b *bucket) put(l *layer, intact bool) {
+	if o := objectOf(l.id); !b.has(l.id) {
+		o.Size, o.intact = l.spec.Size, intact
+		b.objects.Set(o)
+		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
+		b.w.reachIf(l.deleteConfirmed, putAfterDelete)
+	}
+}
+
+func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
+
+func (b *bucket) Key(ids.Layer) string                             { return "" }
+func (b *bucket) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (b *bucket) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+
+func (b *bucket) RecordFounded(context.Context, ids.Shard) error {
+	if b.w.sleep(b.w.pause()); b.fails() {
+		return errStore
+	}
+	return nil
+}
+
+func (b *bucket) Verify(_ context.Context, layers []catalog.Layer) (verdicts catalog.Verdicts, err error) {
+	if len(layers) == 0 {
+		return nil, nil
+	}
+	b.w.sleep(b.w.pause())
+	verdicts = catalog.Verdicts{}
+	for _, l := range layers {
+		if b.fails() && b.w.chance(2/float64(len(layers))) {
+			err = errStore
+		} else {
+			verdicts[l.ID] = b.intact(l.ID)
+		}
+	}
+	b.w.sleep(b.w.delay())
+	return verdicts, err
+}
+
+func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
+	exists := b.has(id)
+	if b.w.sleep(b.w.delay()); b.fails() {
+		return false, errStore
+	}
+	return exists, nil
+}
+
+// Delete fails key by key. A key that fails may be deleted all the same, at
+// once or much later.
+func (b *bucket) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
+	w := b.w
+	for _, d := range doomed {
+		w.logf("DELETE %v", d.Layer())
+		w.oracle.deleteSent(d.Layer())
+	}
+	w.sleep(w.delay())
+	for _, d := range doomed {
+		remove := func() { b.objects.Delete(objectOf(d.Layer())) }
+		switch {
+		case slices.Contains(b.stuck, d.Layer()):
+			err = errStore
+			w.reach(keyStuck)
+		case !b.fails():
+			remove()
+			gone = append(gone, d)
+		case w.chance(0.5):
+			err = errStore
+			w.reach(deleteReplyLost)
+			w.after(oneOf(w, w.hop, w.late)(), remove)
+		default:
+			err = errStore
+		}
+	}
+	w.sleep(w.delay())
+	for _, d := range gone {
+		w.logf("DELETE %v is confirmed", d.Layer())
+		w.oracle.deleteConfirmed(d.Layer())
+	}
+	return gone, err
+}
+
+// List waits and fails less often than the other calls, because a pass makes
+// one for each spread.
+func (b *bucket) List(_ context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, err error) {
+	w, limit := b.w, b.w.mix.Sizes.Batch
+	b.objects.Ascend(object{spread: spread, Listed: store.Listed{ID: ids.Layer{Shard: after.Shard, Serial: after.Serial + 1}}}, func(o object) bool {
+		if o.ID.Shard != after.Shard || o.spread != spread {
+			return false
+		}
+		if more = len(listed) == limit; !more {
+			listed = append(listed, o.Listed)
+		}
+		return !more
+	})
+	if len(listed) > 0 && w.chance(w.faults.ShortListing) {
+		w.reach(listingCutShort)
+		listed, more = listed[:w.rand.IntN(len(listed))], false
+	}
+	if w.rand.IntN(ids.Spreads) == 0 {
+		if w.sleep(w.delay()); b.fails() {
+			return nil, false, errStore
+		}
+	}
+	return listed, more, nil
+}
+
+func (b *bucket) AbortUploads(_ context.Context, shard ids.Shard, abandoned func(ids.Layer) (bool, error)) error {
+	for _, id := range slices.Clone(b.uploads) {
+		if id.Shard != shard {
+			continue
+		}
+		if abort, err := abandoned(id); err != nil {
+			return err
+		} else if abort {
+			b.w.oracle.uploadAborted(id)
+			b.uploads = slices.DeleteFunc(b.uploads, func(other ids.Layer) bool { return other == id })
+		}
+	}
+	return nil
+}

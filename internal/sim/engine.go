@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+var (
+	errTimeout = errors.New("timed out")
+	errRead    = errors.New("the disk failed a read")
+)
+
+// A version is a shard's rows after some commit. It never changes.
+type version struct {
+	rows  *btree.Map[string, []byte]
+	index int
+}
+
+// A ledger is what the replicas of a shard agree on.
+type ledger struct {
+	version
+	guard engine.Guard
+}
+
+func newLedger() ledger {
+	const degree = 6 // small nodes are cheap to copy
+	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}}
+}
+
+func (l *ledger) begin() uint64 {
+	l.guard = engine.Guard{Epoch: l.guard.Epoch + 1}
+	return l.guard.Epoch
+}
+
+func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
+	if guard != l.guard {
+		return engine.ErrStale
+	}
+	before := l.rows
+	l.version, l.guard.Seq = version{before.Copy(), l.index + 1}, guard.Seq+1
+	return batch.Each(func(op engine.Op, key, value []byte) error {
+		switch op {
+		case engine.Put:
+			l.rows.Set(string(key), value)
+		case engine.Delete:
+			l.rows.Delete(string(key))
+		case engine.DeleteRange:
+			for _, k := range l.rows.Keys() {
+				if string(key) <= k && k < string(value) {
+					l.rows.Delete(k)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// A replica is one node's engine.Shard, as unhelpful as that contract allows.
+type replica struct {
+	w      *world
+	ledger *ledger
+	seen   version
+	cutOff bool          // it learns only of its own commits
+	landed time.Duration // when its last commit takes effect
+}
+
+func (r *replica) learn(v version) {
+	if v.index >= r.seen.index {
+		r.seen = v
+	}
+}
+
+// read lets the world move on between two reads, unless they are a decision's.
+func (r *replica) read() {
+	if r.w.current != nil && r.w.chance(r.w.faults.ReadWaits) {
+		r.w.sleepLocked(r.w.pause())
+	}
+	if r.seen.index < r.ledger.index && !r.cutOff && r.w.chance(0.3) {
+		r.learn(r.ledger.version)
+	}
+}
+
+func (r *replica) readFails() bool {
+	return r.w.chance(r.w.faults.ReadFails) && r.w.reach(readFailed)
+}
+
+func (r *replica) Get(key []byte) ([]byte, bool, error) {
+	if r.read(); r.readFails() {
+		return nil, false, errRead
+	}
+	value, found := r.seen.rows.Get(string(key))
+	return value, found, nil
+}
+
+// Scan wipes what it has shown, to expose a visitor that keeps it.
+func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err error) {
+	r.read()
+	left := -1
+	if r.readFails() {
+		left, err = r.w.rand.IntN(3), errRead
+	}
+	var row []byte
+	r.seen.rows.Ascend(string(from), func(key string, value []byte) bool {
+		if key >= string(to) || left == 0 {
+			return false
+		}
+		left--
+		row = append(append(row[:0], key...), value...)
+		defer clear(row)
+		return visit(row[:len(key):len(key)], row[len(key):])
+	})
+	return err
+}
+
+func (r *replica) Begin(context.Context) (uint64, error) {
+	if r.w.sleep(r.w.hop()); r.w.chance(r.w.faults.CommitFails) {
+		r.w.after(r.w.late(), func() { r.ledger.begin() })
+		return 0, errTimeout
+	}
+	r.learn(r.ledger.version)
+	return r.ledger.begin(), nil
+}
+
+func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	w := r.w
+	var err error
+	var made version
+	land := func() {
+		if err = r.ledger.commit(guard, batch); err != nil {
+			w.reach(commitStale)
+		}
+		made = r.ledger.version
+	}
+	r.landed = max(r.landed, w.now+w.pause())
+	replied, timesOut := r.landed+w.hop(), w.chance(w.faults.CommitFails)
+	switch {
+	case !timesOut || w.chance(0.3):
+		w.after(r.landed-w.now, land)
+	case w.chance(0.7):
+		w.after(replied-w.now+oneOf(w, w.hop, w.late)(), func() {
+			if land(); err == nil {
+				w.reach(commitLandedLate)
+			}
+		})
+	}
+	return func() error {
+		if w.sleep(replied - w.now); timesOut {
+			return errTimeout
+		}
+		if err == nil {
+			r.learn(made)
+		}
+		return err
+	}
+}

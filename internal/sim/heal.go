@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// maxRounds is how long a healthy system gets for anything. In a round,
+	// each chore runs about once, and more often while it has work.
+	maxRounds = 100
+
+	// lastingTables are the first letters of the rows that are kept for ever:
+	// the state, the holders and their boots, and the fences.
+	lastingTables = "moif"
+)
+
+// eventually waits until there is nothing to complain of. Its rounds grow, so
+// that an hour passes in a few of them.
+func (w *world) eventually(complaint func() string) {
+	for round := 0; ; round++ {
+		problem := complaint()
+		if problem == "" {
+			return
+		}
+		if round == maxRounds {
+			w.failf("%s, after %d rounds with no faults", problem, round)
+		}
+		w.sleep(w.pace)
+		w.pace = min(2*w.pace, max(w.mix.Window, 5*time.Minute))
+	}
+}
+
+// insist sends errands side by side, until each has a final answer.
+func (w *world) insist(errands ...errand) {
+	w.eventually(func() string {
+		var left []errand
+		if len(errands) > 0 {
+			waiting := len(errands)
+			await(&w.scheduler, func(done func(bool)) {
+				for _, e := range errands {
+					w.spawn("client", 0, func() {
+						if w.once(e).Retryable() {
+							left = append(left, e)
+						}
+						if waiting--; waiting == 0 {
+							done(true)
+						}
+					})
+				}
+			})
+		}
+		if errands = left; len(left) > 0 {
+			return "no progress: " + left[0].what() + " gets no answer"
+		}
+		return ""
+	})
+}
+
+func (w *world) onEachShard(f func(ids.Shard) errand) {
+	var errands []errand
+	for _, c := range w.shards {
+		errands = append(errands, f(c.id))
+	}
+	w.insist(errands...)
+}
+
+// heal ends the faults, but for the keys that are stuck. Once every doubt has
+// been cleared up, exactly the reachable layers must be left (P4).
+func (w *world) heal() {
+	w.logf("the faults end")
+	w.faults, w.pace = faults{}, max(w.pace, maxSlow)
+	w.eventually(func() string {
+		if w.busy > 0 || w.now < w.lastDue {
+			return "no progress: a call has not returned"
+		}
+		return ""
+	})
+	for _, c := range w.shards {
+		c.skew = 0
+	}
+	w.onEachShard(func(shard ids.Shard) errand { return w.setPaused(shard, false) })
+
+	var doubts []errand
+	for _, r := range w.oracle.requests {
+		if r.outcome == "" || w.chance(0.3) {
+			doubts = append(doubts, r.errand(w))
+		}
+	}
+	for _, r := range w.oracle.refs {
+		if r.endAsked && r.ended == 0 && (r.holder == nil || !r.holder.fenceAsked) {
+			doubts = append(doubts, w.end(r))
+		}
+	}
+	for _, h := range w.oracle.holders {
+		if h.fenceAsked && h.fenced == 0 {
+			doubts = append(doubts, w.fenceUnlessRecorded(h))
+		}
+	}
+	w.insist(doubts...)
+	w.eventually(w.garbage)
+	w.onEachShard(w.check)
+	w.onEachShard(w.listSnapshots)
+}
+
+// fenceUnlessRecorded leaves a fence that was recorded for the shards to finish.
+func (w *world) fenceUnlessRecorded(h *holder) errand {
+	fence := w.fence(h)
+	return errand{0, fence.what, func(n *node, asked moment) error {
+		reply, err := n.ListHolders(context.Background(), &api.ListHoldersRequest{Host: h.host})
+		if err != nil || reply.Holders[0].Fenced && w.reach(fenceFinishedAlone) {
+			return err
+		}
+		return fence.serve(n, asked)
+	}}
+}
+
+// garbage names an object that should have gone. A key that keeps failing may
+// keep only its own ancestors.
+func (w *world) garbage() string {
+	excused := map[*layer]bool{}
+	for _, id := range w.bucket.stuck {
+		for l := w.oracle.byID[id]; l != nil; l = l.parent {
+			excused[l] = true
+		}
+	}
+	for _, l := range w.oracle.layers {
+		if l.guards == 0 && !excused[l] && (w.bucket.has(l.id) || !l.deleteConfirmed) {
+			return fmt.Sprintf("leak: nothing keeps %s, and it is not deleted", l.name)
+		}
+		if l.guards > 0 && l.sealed != 0 && !w.bucket.intact(l.id) {
+			w.failf("protected bytes missing: %s", l.name)
+		}
+	}
+	return ""
+}
+
+// listSnapshots requires exactly the snapshots that stand.
+func (w *world) listSnapshots(shard ids.Shard) errand {
+	return errand{shard, saying("ListSnapshots"), func(n *node, _ moment) error {
+		reply, err := n.ListShardSnapshots(context.Background(), &api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{PageSize: 1000}})
+		var got, want []string
+		for _, s := range reply.GetSnapshots() {
+			got = append(got, s.Id)
+		}
+		for _, r := range w.oracle.refs {
+			if r.holder == nil && !r.endAsked && r.layer.id.Shard == shard {
+				want = append(want, r.name)
+			}
+		}
+		if slices.Sort(want); err == nil && !slices.Equal(got, want) {
+			w.failf("wrong listing: shard %d has the snapshots %v, and should have %v", shard, got, want)
+		}
+		return err
+	}}
+}
+
+// empty drops every reference. Once the horizon has passed, nothing may be
+// left, and no token may be executed again.
+func (w *world) empty() {
+	w.logf("everything is dropped")
+	w.bucket.stuck = nil
+	var errands []errand
+	for _, r := range w.oracle.refs {
+		if !r.endAsked {
+			errands = append(errands, w.end(r))
+		}
+	}
+	w.insist(errands...)
+	w.eventually(w.garbage)
+	w.eventually(w.leftovers)
+	w.onEachShard(w.countsAreZero)
+	errands = nil
+	for range min(len(w.oracle.requests), 4) {
+		errands = append(errands, oneOf(w, w.oracle.requests...).errand(w))
+	}
+	w.insist(errands...)
+}
+
+// leftovers is the one check that looks behind the API, at the rows.
+func (w *world) leftovers() string {
+	if len(w.bucket.uploads) > 0 {
+		return fmt.Sprintf("leak: the upload of %v is not aborted", w.bucket.uploads[0])
+	}
+	for _, c := range w.shards {
+		for _, key := range c.ledger.rows.Keys() {
+			if !strings.Contains(lastingTables, key[:1]) {
+				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
+			}
+		}
+	}
+	return ""
+}
+
+func (w *world) countsAreZero(shard ids.Shard) errand {
+	return errand{shard, saying("GetCollector"), func(n *node, _ moment) error {
+		s, err := n.collector.Status(context.Background())
+		if err == nil && s.Layers|s.Bytes|s.Snapshots|s.Holds|s.Links != 0 {
+			w.failf("wrong counts: empty shard %d reports %v", shard, s)
+		}
+		return err
+	}}
+}

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/collector"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// A cluster is one shard, and the nodes that think they lead it.
+type cluster struct {
+	id     ids.Shard
+	ledger ledger
+	skew   time.Duration // of the leader's wall clock
+	nodes  []*node       // the last is the one that should lead
+}
+
+// A node is one epoch of a shard: what package node puts together, with
+// itself in the place of arbiter.Loop.
+type node struct {
+	*shard.Shard
+	collector *collector.Collector
+
+	w       *world
+	name    string
+	cluster *cluster
+	replica replica
+	order   *arbiter.Order
+
+	serving, stopped bool
+	cutDue           bool
+	flying           []*arbiter.Group
+
+	turn    turn
+	resting []*sleeper
+}
+
+// A sleeper is a chore that its bell can wake.
+type sleeper struct {
+	bell chore.Bell
+	wake func(bool)
+}
+
+func (w *world) addShard() {
+	c := &cluster{id: ids.Shard(len(w.shards)), ledger: newLedger()}
+	w.shards = append(w.shards, c)
+	w.elect(c, 0)
+}
+
+func (c *cluster) leader() *node { return c.nodes[len(c.nodes)-1] }
+
+// elect has a new node lead after a while. It does not tell the old one.
+func (w *world) elect(c *cluster, after time.Duration) {
+	n := &node{w: w, name: fmt.Sprintf("shard%d.%d", c.id, len(c.nodes)), cluster: c, replica: replica{w: w, ledger: &c.ledger}}
+	c.nodes = append(c.nodes, n)
+	w.spawn(n.name, after, func() {
+		if err := n.start(); err != nil {
+			n.stop(err)
+		}
+	})
+}
+
+func (n *node) start() (err error) {
+	w, id, ctx := n.w, n.cluster.id, context.Background()
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly}
+	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
+		return err
+	}
+	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}}
+	n.collector = &collector.Collector{
+		Shard: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
+		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
+	}
+	if err := n.Start(ctx, w.mix.Shards); err != nil {
+		return err
+	}
+	w.logf("serves")
+	n.serving = true
+	for _, c := range slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores()) {
+		w.spawn(n.name, w.upTo(w.pace), func() { n.repeat(c) })
+	}
+	return nil
+}
+
+// stop ends a node, and has another take over if it was the one to lead.
+func (n *node) stop(why error) {
+	if n.stopped {
+		return
+	}
+	n.w.logf("%s stops: %v", n.name, why)
+	if n.stopped = true; n.order != nil {
+		n.order.Abandon(arbiter.ErrEnded)
+	}
+	if n == n.cluster.leader() {
+		n.w.elect(n.cluster, n.w.pause())
+	}
+}
+
+func (n *node) Wall() time.Time          { return dawn.Add(n.w.now + n.cluster.skew) }
+func (n *node) Monotonic() time.Duration { return n.w.now }
+
+func (n *node) Committed() catalog.Committed { return n.order.Committed() }
+
+// Do may give up before the decision has even run, as the interface allows.
+func (n *node) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.Tx)) error {
+	w := n.w
+	if w.chance(w.faults.Impatient / 4) {
+		return arbiter.ErrOverloaded
+	}
+	return await(&w.scheduler, func(done func(error)) {
+		w.after(w.delay(), func() { n.decide(decide, done) })
+		if w.chance(w.faults.Impatient / 2) {
+			w.after(w.hop(), func() { done(context.DeadlineExceeded) })
+		}
+	})
+}
+
+func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
+	var paused string
+	n.order.Decide(func(tx *catalog.Tx) {
+		decide(tx)
+		paused = tx.State.Paused
+	}, func(err error) {
+		if err == nil && paused != "" && paused != operatorsPause {
+			n.w.failf("false alarm: %s is paused with %q", n.name, paused)
+		}
+		done(err)
+	})
+	if !n.cutDue {
+		n.cutDue = true
+		n.w.after(n.w.hop(), func() {
+			n.cutDue = false
+			n.cut()
+		})
+	}
+}
+
+func (n *node) cut() {
+	if decisions, _ := n.order.Open(); decisions == 0 || len(n.flying) == n.w.mix.InFlight {
+		return
+	}
+	if n.flying = append(n.flying, n.order.Cut()); len(n.flying) > 1 {
+		n.w.reach(groupsInFlight)
+		return
+	}
+	n.w.spawn(n.name, 0, n.settle)
+}
+
+// settle answers the groups in flight. A deposed node lives on after a failed
+// commit, like one that froze before it could notice.
+func (n *node) settle() {
+	for len(n.flying) > 0 {
+		n.order.Settle(n.flying[0], n.flying[0].Wait())
+		n.flying = n.flying[1:]
+	}
+	if err := n.order.Err(); err != nil && n == n.cluster.leader() {
+		n.stop(err)
+	}
+	n.cut()
+}
+
+// repeat is chore.Run for one chore. It stretches the longer rests, or nearly
+// every step of a schedule would be a poll that finds nothing.
+func (n *node) repeat(c chore.Chore) {
+	w := n.w
+	w.current.turn = &n.turn
+	for w.sleep(0); !n.stopped; {
+		rest, err := c.Step(context.Background())
+		if rest >= 50*time.Millisecond || err != nil {
+			rest += w.pace/2 + w.upTo(w.pace)
+		}
+		await(&w.scheduler, func(wake func(bool)) {
+			w.after(rest+w.upTo(time.Millisecond), func() { wake(false) })
+			if c.Bell != nil && err == nil && rest > 0 {
+				s := &sleeper{c.Bell, wake}
+				n.resting = append(n.resting, s)
+				w.after(rest, func() { s.bell = nil })
+			}
+			n.resting = slices.DeleteFunc(n.resting, (*sleeper).over)
+		})
+	}
+}
+
+// over wakes the sleeper if its bell has rung, and reports whether it is awake.
+func (s *sleeper) over() bool {
+	select {
+	case <-s.bell:
+		s.wake(true)
+		return true
+	default:
+		return s.bell == nil
+	}
+}

@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The oracle knows only what clients asked, what they were told, and what the
+// store saw. It takes each reply as the shard sends it, even if the network
+// then loses it, since it might as well have arrived at once.
+type oracle struct {
+	w        *world
+	holders  []*holder
+	layers   []*layer
+	byID     map[ids.Layer]*layer
+	unnamed  map[ids.Layer]bool // deleted before any reply named them
+	refs     []*ref
+	refNames map[string]bool
+	requests []*request
+}
+
+// A moment is a step of the schedule, or 0 for never.
+type moment int64
+
+func (m moment) before(other moment) bool { return m != 0 && m < other }
+
+// note sets a moment to now, unless it is set.
+func (w *world) note(m *moment) {
+	if *m == 0 {
+		*m = moment(w.step)
+	}
+}
+
+type holder struct {
+	name, host string
+	fenceAsked bool
+	fenced     moment // FenceHost replied
+}
+
+type layer struct {
+	id       ids.Layer
+	name     string
+	spec     *api.LayerSpec
+	parent   *layer
+	children []*layer
+	depth    int
+
+	guards          int    // references in force, here or below
+	doom            string // how it is known to be condemned
+	doomed, sealed  moment
+	deleteConfirmed bool
+}
+
+// A ref is a hold or a snapshot. It is in force from when it is granted until
+// someone so much as asks for its end.
+type ref struct {
+	name     string
+	layer    *layer
+	holder   *holder // nil for a snapshot
+	endAsked bool
+	ended    moment
+}
+
+func newOracle(w *world) *oracle {
+	return &oracle{w: w, byID: map[ids.Layer]*layer{}, unnamed: map[ids.Layer]bool{}, refNames: map[string]bool{}}
+}
+
+func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *layer {
+	id, err := ids.ParseLayer(name)
+	if err != nil || o.byID[id] != nil {
+		o.w.failf("reused ID: %q is not a new layer", name)
+	}
+	l := &layer{id: id, name: name, spec: spec, parent: parent, depth: 1, deleteConfirmed: o.unnamed[id]}
+	if parent != nil {
+		l.depth, parent.children = parent.depth+1, append(parent.children, l)
+	}
+	o.layers, o.byID[id] = append(o.layers, l), l
+	return l
+}
+
+func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
+	if o.refNames[name] {
+		o.w.failf("reused ID: %s was granted to two tokens", name)
+	}
+	r := &ref{name: name, layer: head, holder: h, endAsked: h != nil && h.fenceAsked}
+	o.refs, o.refNames[name] = append(o.refs, r), true
+	for l := head; l != nil && !r.endAsked; l = l.parent {
+		if l.guards++; l.doomed != 0 {
+			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.doom)
+		}
+	}
+	return r
+}
+
+func (o *oracle) endAsked(r *ref) {
+	for l := r.layer; l != nil && !r.endAsked; l = l.parent {
+		l.guards--
+	}
+	r.endAsked = true
+}
+
+func (o *oracle) fenceAsked(h *holder) {
+	h.fenceAsked = true
+	for _, r := range o.refs {
+		if r.holder == h {
+			o.endAsked(r)
+		}
+	}
+}
+
+// condemned takes any sign that a layer is condemned. That is for ever, so no
+// reference to it may be in force, now or later (P1, P2, P3).
+func (o *oracle) condemned(l *layer, how string) {
+	if l.guards > 0 {
+		o.w.failf("protected layer condemned: %s is held or published, but %s", l.name, how)
+	}
+	if l.doomed == 0 {
+		l.doom = how
+		o.w.note(&l.doomed)
+	}
+}
+
+// sealed takes any sign that a chain is sealed. Its bytes must then be there,
+// and only a DELETE can remove them.
+func (o *oracle) sealed(head *layer) {
+	for l := head; l != nil && l.sealed == 0; l = l.parent {
+		if o.w.note(&l.sealed); l.doomed == 0 && !o.w.bucket.intact(l.id) {
+			o.w.failf("protected bytes missing: %s is sealed, and its object is missing or wrong", l.name)
+		}
+	}
+}
+
+// uploaded reports whether nothing stands in the way of sealing a chain.
+func (o *oracle) uploaded(head *layer) bool {
+	for l := head; l != nil; l = l.parent {
+		if !o.w.bucket.intact(l.id) {
+			return false
+		}
+	}
+	return true
+}
+
+// deleteSent judges a DELETE as it leaves, because it may land at any time after.
+func (o *oracle) deleteSent(id ids.Layer) {
+	l := o.byID[id]
+	if l == nil {
+		return // no reply ever named it
+	}
+	o.condemned(l, "a DELETE was sent for it")
+	for _, child := range l.children {
+		if !child.deleteConfirmed {
+			o.w.failf("not leaves first: a DELETE was sent for %s before the store confirmed that of its child %s", l.name, child.name)
+		}
+	}
+}
+
+func (o *oracle) deleteConfirmed(id ids.Layer) {
+	if l := o.byID[id]; l != nil {
+		l.deleteConfirmed = true
+	} else {
+		o.unnamed[id] = true
+	}
+}
+
+func (o *oracle) uploadAborted(id ids.Layer) {
+	o.w.reach(uploadAborted)
+	if l := o.byID[id]; !o.w.bucket.intact(id) { // so it cannot be sealed
+		o.condemned(l, "its upload was aborted")
+	}
+}
+
+// described checks a layer in a reply to a call that arrived at asked.
+func (o *oracle) described(l *layer, told *api.Layer, asked moment) {
+	parent := ""
+	if l.parent != nil {
+		parent = l.parent.name
+	}
+	if s := told.Spec; told.Id != l.name || told.Parent != parent || s.Kind != l.spec.Kind || s.Size != l.spec.Size || s.Sha256 != l.spec.Sha256 {
+		o.w.failf("wrong layer: %s, child of %q, was described as %v", l.name, parent, told)
+	}
+	o.inState(l, told.State, asked)
+}
+
+func (o *oracle) inState(l *layer, state api.LayerState, asked moment) {
+	switch {
+	case state >= api.LayerState_LAYER_STATE_CONDEMNED:
+		o.condemned(l, "a reply called it condemned or deleted")
+	case l.doomed.before(asked):
+		o.w.failf("condemned layer lives again: %s is %v, but earlier %s", l.name, state, l.doom)
+	case state == api.LayerState_LAYER_STATE_SEALED:
+		o.sealed(l)
+	case l.sealed.before(asked):
+		o.w.failf("seal lost: %s is open again", l.name)
+	}
+}
+
+func (o *oracle) chain(head *layer, told []*api.Layer, asked moment) {
+	if len(told) != head.depth {
+		o.w.failf("wrong chain: %s has %d layers, and the reply has %d", head.name, head.depth, len(told))
+		return
+	}
+	for l := head; l != nil; l = l.parent {
+		o.described(l, told[l.depth-1], asked)
+		o.w.reachIf(l.id.Shard != head.id.Shard, pinnedUnderLink)
+	}
+}
+
+// stands checks what a reply says about whether a hold or snapshot is there.
+func (o *oracle) stands(r *ref, stands bool, asked moment) {
+	switch {
+	case stands && r.ended.before(asked):
+		o.w.failf("ended reference lives again: %s", r.name)
+	case !stands && !r.endAsked:
+		o.w.failf("reference lost: %s is gone, and nobody asked for that", r.name)
+	case !stands:
+		o.w.note(&r.ended)
+	}
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A path is something rare that the schedules are meant to reach.
+type path int
+
+const (
+	commitStale path = iota
+	commitLandedLate
+	groupsInFlight
+	readFailed
+	deposedAsked
+	rootForwarded
+	childForwarded
+	forwardSettled
+	linkReleased
+	linkPinReleased
+	linkPinExpired
+	linkParentGone
+	pinnedUnderLink
+	fencesCopied
+	fenceFinishedAlone
+	putAfterDelete
+	deleteReplyLost
+	keyStuck
+	listingCutShort
+	uploadAborted
+	replayedAfterEnd
+	replayedBelowHorizon
+	expiredAfterGrant
+	refusedCondemned
+	refusedForgotten
+	refusedUnsealed
+	refusedFenced
+	refusedTooDeep
+	refusedMismatch
+	pathCount
+)
+
+var pathNames = [pathCount]string{
+	commitStale:          "a commit failed its guard",
+	commitLandedLate:     "a commit landed after it had timed out",
+	groupsInFlight:       "several groups were in flight",
+	readFailed:           "a read failed",
+	deposedAsked:         "a deposed arbiter got a call",
+	rootForwarded:        "a root was forwarded",
+	childForwarded:       "a popular parent's child was forwarded",
+	forwardSettled:       "a forward was settled",
+	linkReleased:         "a link was released",
+	linkPinReleased:      "a link's pin was repeated after its release",
+	linkPinExpired:       "a link's token expired",
+	linkParentGone:       "a link's parent was condemned first",
+	pinnedUnderLink:      "a pinned chain crossed shards",
+	fencesCopied:         "a joining shard copied fences",
+	fenceFinishedAlone:   "a fence was finished without its caller",
+	putAfterDelete:       "a PUT landed after the DELETE",
+	deleteReplyLost:      "a DELETE's reply was lost",
+	keyStuck:             "one key kept failing",
+	listingCutShort:      "a listing was cut short",
+	uploadAborted:        "an upload was aborted",
+	replayedAfterEnd:     "a retry was told released or deleted",
+	replayedBelowHorizon: "a retry older than the window found its grant",
+	expiredAfterGrant:    "a granted token expired",
+	refusedCondemned:     "layer_condemned",
+	refusedForgotten:     "not_found, for something forgotten",
+	refusedUnsealed:      "layer_not_sealed",
+	refusedFenced:        "holder_fenced",
+	refusedTooDeep:       "chain_too_deep",
+	refusedMismatch:      "token_mismatch",
+}
+
+// Paths counts the schedules that reached each rare path.
+type Paths [pathCount]int
+
+// Add adds other's counts.
+func (p *Paths) Add(other Paths) {
+	for i, n := range other {
+		p[i] += n
+	}
+}
+
+// Missed names the paths that were never reached.
+func (p Paths) Missed() (names []string) {
+	for i, n := range p {
+		if n == 0 {
+			names = append(names, pathNames[i])
+		}
+	}
+	return names
+}
+
+func (p Paths) String() string {
+	var b strings.Builder
+	for i, n := range p {
+		fmt.Fprintf(&b, "%9d  %s\n", n, pathNames[i])
+	}
+	return b.String()
+}
+
+// reach returns true, so that it can end a condition.
+func (w *world) reach(p path) bool {
+	w.reached[p] = 1
+	return true
+}
+
+func (w *world) reachIf(reached bool, p path) {
+	if reached {
+		w.reach(p)
+	}
+}
+
+var longName = regexp.MustCompile(`\b[lsph]\d+-[0-9a-v]{16,24}\b|\b[0-9a-f]{8}-[0-9a-f-]{27}\b`)
+
+// nicknames number IDs and tokens in order of appearance: layer7@1 is on shard 1.
+type nicknames map[string]string
+
+func (n nicknames) shorten(line string) string {
+	return longName.ReplaceAllStringFunc(line, func(id string) string {
+		if n[id] == "" {
+			kind, found := map[byte]string{'l': "layer", 's': "snapshot", 'p': "hold", 'h': "holder"}[id[0]]
+			if n[id] = fmt.Sprint("token", len(n)); found {
+				n[id] = fmt.Sprint(kind, len(n)-1, "@", shardOf(id))
+			}
+		}
+		return n[id]
+	})
+}

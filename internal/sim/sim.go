@@ -1,0 +1,87 @@
+// Package sim runs the real catalog, arbiter.Order, shard and collector code
+// over a fake engine, network, store and clocks. One seed chooses the work,
+// the faults and the order of every step, so a failure can be replayed:
+//
+//	go test ./internal/sim -run Schedules -seed 1234
+//
+// That code starts no goroutine and blocks only in calls on its interfaces.
+// So each request and each chore is a coroutine here, and yields in the fakes.
+//
+// A schedule has three parts. Clients work under faults (clients.go), while
+// the oracle judges each reply and each DELETE (oracle.go). Then the faults
+// end, and the garbage must go. Then everything is dropped, and nothing may be
+// left (heal.go).
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// A Result is what one schedule found.
+type Result struct {
+	Violation string // "" if every promise was kept
+	Steps     int64
+	Reached   Paths
+	Trace     []string // only from Trace
+}
+
+// Run runs the schedule of a seed.
+func Run(seed uint64) Result { return run(seed, false) }
+
+// Trace is Run with a record of what happened, which makes it slower.
+func Trace(seed uint64) Result { return run(seed, true) }
+
+// dawn is the true time at which each schedule starts.
+var dawn = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A world is everything in one schedule.
+type world struct {
+	scheduler
+	rand   *rand.Rand
+	mix    mix
+	faults faults // none, at the start and at the end
+
+	shards []*cluster
+	bucket *bucket
+	oracle *oracle
+
+	template  *layer   // the popular parent, if there is one
+	linkHolds []string // overheard between shards
+
+	busy    int           // clients, and their requests, that have not finished
+	lastDue time.Duration // when the longest delay so far ends
+	pace    time.Duration // how far a chore's rest may be stretched
+	reached Paths
+	tracing bool
+	trace   []string
+}
+
+func run(seed uint64, tracing bool) Result {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing}
+	w.mix = w.drawMix()
+	w.pace, w.bucket, w.oracle = w.mix.Pace, newBucket(w), newOracle(w)
+	w.logf("%+v", w.mix)
+	w.runUntilEndOf("script", func() {
+		w.found()
+		w.work()
+		w.heal()
+		w.empty()
+	})
+	result := Result{Violation: w.violation, Steps: w.step, Reached: w.reached}
+	if tracing {
+		names := nicknames{}
+		for _, line := range w.trace {
+			result.Trace = append(result.Trace, names.shorten(line))
+		}
+		result.Violation = names.shorten(result.Violation)
+	}
+	return result
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.tracing && w.violation == "" {
+		w.trace = append(w.trace, fmt.Sprintf("%9.3f %-14s %s", w.now.Seconds(), w.actor(), fmt.Sprintf(format, args...)))
+	}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 2000, "how many seeds to run")
+	firstSeed = flag.Uint64("from", 1, "the first of those seeds")
+	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print all of its trace")
+)
+
+// traceTail is how much of its trace a failure prints, unless -seed is given.
+const traceTail = 60
+
+func TestSchedules(t *testing.T) {
+	if *onlySeed != 0 {
+		r := Trace(*onlySeed)
+		t.Log("\n" + strings.Join(r.Trace, "\n"))
+		if r.Violation != "" {
+			t.Fatalf("seed %d: %s", *onlySeed, r.Violation)
+		}
+		return
+	}
+	// The heap is tiny, and would otherwise be collected all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	total, failed := runSeeds(*firstSeed, *firstSeed+*schedules)
+	if len(failed) > 0 {
+		seed := slices.Min(failed)
+		r := Trace(seed)
+		t.Fatalf("seed %d: %s\n%s\nFor the whole trace: go test ./internal/sim -run Schedules -seed %[1]d",
+			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"))
+	}
+	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, total.Reached)
+	if missed := total.Reached.Missed(); len(missed) > 0 {
+		t.Errorf("no schedule reached: %q", missed)
+	}
+}
+
+// runSeeds stops at a failure, but finishes every seed below it.
+func runSeeds(next, end uint64) (total Result, failed []uint64) {
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		wg.Go(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for next < end && len(failed) == 0 {
+				seed := next
+				next++
+				mu.Unlock()
+				r := Run(seed)
+				mu.Lock()
+				total.Steps += r.Steps
+				if total.Reached.Add(r.Reached); r.Violation != "" {
+					failed = append(failed, seed)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return total, failed
+}
+
+func TestASeedReplays(t *testing.T) {
+	for seed := range uint64(10) {
+		plain, first, second := Run(seed), Trace(seed), Trace(seed)
+		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
+			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
+		}
+	}
+}
