@@ -111,7 +111,9 @@ func (l *Loop) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
-		if decisions, _ := l.order.Open(); decisions > 0 && l.inFlight < maxInFlight {
+		if decisions, _ := l.order.Open(); decisions == 0 {
+			l.share = 0 // decisions that failed are in no group, so no cut would free their share
+		} else if l.inFlight < maxInFlight {
 			for n := len(l.grants); n > 0 && !l.full(); n-- {
 				l.decide(<-l.grants)
 			}

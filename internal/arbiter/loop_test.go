@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // gated is a shard whose commits land at once, and say so when the test lets them.
@@ -114,5 +115,18 @@ func TestOverloadIsRefusedAndDoesNotStarveTheCollector(t *testing.T) {
 			rows.outcomes <- nil
 		}
 		collector.Wait()
+	})
+}
+
+func TestFailedDecisionsDoNotUseUpTheCollectorsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		for range backgroundShare + 1 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			err := loop.Do(ctx, Background, func(tx *catalog.Tx) { tx.Chain(ids.Layer{Serial: 1}) })
+			if cancel(); err == nil || errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("reading a broken chain, after %d commits, got %v", rows.commits.Load(), err)
+			}
+		}
 	})
 }
