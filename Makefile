@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build test lint model simulate fuzz power-cut generate system-packages clean help
+.PHONY: build torture test lint model simulate fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -37,6 +37,19 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 SCHEDULES := 1000000
 simulate: ## Simulate a million schedules; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
+
+# Six shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
+TORTURE_1 :=
+TORTURE_2 := --spares 2
+TORTURE_3 := --nodes 5 --replicas 5
+TORTURE_4 := --replicas 5 --spares 3
+TORTURE_5 := --nodes 4 --token-window 2m
+TORTURE_6 := --full-mark-only --token-window 10s
+
+torture: $(addprefix torture-,1 2 3 4 5 6) ## Break clusters under load for an hour, and check every promise
+
+torture-%: build
+	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
 	cd api && ../.tools/buf generate

@@ -1,0 +1,165 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/torture/history"
+)
+
+// A fault that silently did nothing would make every run pass, so these tests
+// show that each one happens.
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newNetwork(t *testing.T) *Network {
+	record := must(history.Create(filepath.Join(t.TempDir(), "history")))
+	n := New(1, record)
+	t.Cleanup(func() {
+		n.Close()
+		record.Close()
+	})
+	return n
+}
+
+func TestCallsSuffer(t *testing.T) {
+	a, b := []string{"a"}, []string{"b"}
+	for name, c := range map[string]struct {
+		cut   Cut
+		noise Noise
+		// How often the request had arrived when the caller returned, and after healing.
+		answered     bool
+		early, total int32
+	}{
+		"nothing":             {answered: true, early: 1, total: 1},
+		"a cut of others":     {cut: Cut{From: []string{Clients}, To: b}, answered: true, early: 1, total: 1},
+		"a reset on the way":  {cut: Cut{From: a, To: b, Reset: true}},
+		"silence on the way":  {cut: Cut{From: a, To: b}},
+		"silence coming back": {cut: Cut{From: b, To: a}, early: 1, total: 1},
+		"a lost request":      {noise: Noise{LoseRequest, 1, 0}},
+		"a lost reply":        {noise: Noise{LoseReply, 1, 0}, early: 1, total: 1},
+		"a late request":      {noise: Noise{DelayRequest, 1, time.Hour}, total: 1},
+		"a late reply":        {noise: Noise{DelayReply, 1, time.Hour}, early: 1, total: 1},
+		"a repeat":            {noise: Noise{Repeat, 1, time.Hour}, answered: true, early: 1, total: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var arrived atomic.Int32
+			backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }))
+			defer backend.Close()
+			n := newNetwork(t)
+			request := must(http.NewRequest(http.MethodPost, must(n.FrontNode("b", backend.Listener.Addr().String())), strings.NewReader("x")))
+			request.Header.Set(fromHeader, must(n.FrontNode("a", "unused")))
+			n.Cut(c.cut)
+			n.Disturb(c.noise)
+			_, err := (&http.Client{Timeout: 3 * time.Second}).Do(request)
+			if early := arrived.Load(); (err == nil) != c.answered || early != c.early {
+				t.Errorf("arrived %d times, and the caller got error %v", early, err)
+			}
+			if c.cut.From == nil { // healing a cut races with the caller's leaving
+				n.Heal()
+			}
+			if total := arrived.Load(); total != c.total {
+				t.Errorf("arrived %d times in all, want %d", total, c.total)
+			}
+		})
+	}
+}
+
+func TestACutStallsAStreamUntilItEnds(t *testing.T) {
+	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, buffered, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		fmt.Fprintln(conn, "ready")
+		io.Copy(conn, buffered)
+	}))
+	defer echo.Close()
+	n := newNetwork(t)
+	conn := must(net.Dial("tcp", strings.TrimPrefix(must(n.FrontNode("b", echo.Listener.Addr().String())), "http://")))
+	defer conn.Close()
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: b\r\nUpgrade: raft\r\n\r\n")
+	lines := bufio.NewReader(conn)
+	must(lines.ReadString('\n'))
+
+	end := n.Cut(Cut{From: []string{"b"}, To: []string{Clients}})
+	fmt.Fprintln(conn, "hello")
+	conn.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
+	if line, err := lines.ReadString('\n'); err == nil {
+		t.Fatalf("%q came through the cut", line)
+	}
+	end()
+	conn.SetReadDeadline(time.Time{})
+	if line := must(lines.ReadString('\n')); line != "hello\n" {
+		t.Fatalf("got %q", line)
+	}
+}
+
+func TestTheStoreMisbehaves(t *testing.T) {
+	account, n, ctx := localtest.Bucket(t), newNetwork(t), t.Context()
+	url := must(n.FrontStore("store", strings.TrimPrefix(account.URL, "http://"), func() config.Store { return account }))
+	s3 := must(minio.NewCore(strings.TrimPrefix(url, "http://"), &minio.Options{
+		Creds: credentials.NewStaticV4(account.AccessKey, account.SecretKey, ""), Region: "us-east-1", MaxRetries: 1}))
+	put := func(ctx context.Context, key string) error {
+		_, err := s3.Client.PutObject(ctx, account.Bucket, key, strings.NewReader("x"), 1, minio.PutObjectOptions{})
+		return err
+	}
+	list := func() (minio.ListBucketV2Result, error) {
+		return s3.ListObjectsV2(account.Bucket, "", "", "", "", 1000)
+	}
+	deleteAll := func() (failed int) {
+		objects := make(chan minio.ObjectInfo, 100)
+		for _, object := range must(list()).Contents {
+			objects <- object
+		}
+		close(objects)
+		for range s3.RemoveObjects(ctx, account.Bucket, objects, minio.RemoveObjectsOptions{}) {
+			failed++
+		}
+		return failed
+	}
+	during := func(m Mishap, share float64, happened func() bool) {
+		t.Helper()
+		defer n.Disturb(Noise{m, share, time.Hour})()
+		if !happened() {
+			t.Errorf("mishap %d did not happen", m)
+		}
+	}
+	count := func() int { return len(must(list()).Contents) }
+	for i := range 19 {
+		must(0, put(ctx, fmt.Sprint("key", i*7919)))
+	}
+
+	during(SlowDown, 1, func() bool { return put(ctx, "refused") != nil })
+	during(LosePutReply, 1, func() bool { return put(ctx, "unconfirmed") != nil && count() == 20 })
+	during(ShortListing, 1, func() bool { return count() == 2 && must(list()).IsTruncated })
+	during(BrokenListing, 1, func() bool { _, err := list(); return err != nil })
+	during(FailKeys, 0.5, func() bool { return deleteAll() > 0 && count() > 0 && count() < 20 })
+	during(LoseDeleteReply, 1, func() bool { return deleteAll() > 0 && count() == 0 })
+	must(0, put(ctx, "doomed"))
+	during(LateDelete, 1, func() bool { return deleteAll() > 0 && count() == 1 })
+	during(LatePut, 1, func() bool { return put(ctx, "late") != nil && count() == 1 })
+	n.Heal()
+	if left := must(list()).Contents; len(left) != 1 || left[0].Key != "late" {
+		t.Errorf("after the late requests the bucket has %v", left)
+	}
+}

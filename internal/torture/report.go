@@ -1,0 +1,137 @@
+package torture
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/torture/checker"
+	"github.com/tidemark/tidemark/internal/torture/history"
+)
+
+// A report tells the story of the first few violations of each rule.
+const (
+	storiesPerRule = 3
+	linesPerStory  = 60
+)
+
+// Judge checks the record in a run's directory, and writes the report beside
+// it. trouble is what kept the run from finishing, if anything did.
+func Judge(dir string, trouble error) (checker.Verdict, error) {
+	record := filepath.Join(dir, historyName)
+	v, err := checker.Check(record)
+	if err != nil {
+		return v, err
+	}
+	var text bytes.Buffer
+	if trouble != nil {
+		fmt.Fprintf(&text, "THE RUN DID NOT FINISH: %v\n", trouble)
+	}
+	fmt.Fprintf(&text, "%s\n\nRun:     %s\nBegan:   %s (the times below count from then)\nRecord:  %s\nLogs:    %s\n",
+		Summary(v), v.Setting.Command, v.Setting.Began.UTC().Format(time.RFC3339Nano), record, filepath.Join(dir, clusterName, "*.log"))
+	if err := writeViolations(&text, record, v.Violations); err != nil {
+		return v, err
+	}
+	writeCounts(&text, v)
+	text.WriteString("\nFAULTS\n")
+	slices.SortFunc(v.Faults, func(a, b history.Event) int { return cmp.Compare(a.Start, b.Start) })
+	for _, f := range v.Faults {
+		fmt.Fprintf(&text, "%7.1fs to %7.1fs  %-20s %s\n", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Detail)
+	}
+	return v, os.WriteFile(filepath.Join(dir, ReportName), text.Bytes(), 0o644)
+}
+
+// Summary returns a verdict in one line.
+func Summary(v checker.Verdict) string {
+	return fmt.Sprintf("%d violations; %d faults; %d calls acknowledged of %d sent; %d histories checked",
+		len(v.Violations), len(v.Faults), v.Acknowledged, v.Attempts, v.Histories)
+}
+
+// writeViolations reads the record again, for the events behind each violation.
+func writeViolations(text *bytes.Buffer, record string, violations []checker.Violation) error {
+	if len(violations) == 0 {
+		return nil
+	}
+	counts := map[checker.Rule]int{}
+	var told []checker.Violation
+	for _, v := range violations {
+		if counts[v.Rule]++; counts[v.Rule] <= storiesPerRule {
+			told = append(told, v)
+		}
+	}
+	stories := make([][]string, len(told))
+	err := history.Scan(record, func(line []byte) error {
+		for i, v := range told {
+			if slices.ContainsFunc(v.About, func(id string) bool { return bytes.Contains(line, []byte(id)) }) {
+				if stories[i] = append(stories[i], fmt.Sprintf("%.700s", bytes.TrimSpace(line))); len(stories[i]) > linesPerStory {
+					stories[i] = slices.Delete(stories[i], linesPerStory/2, linesPerStory/2+1)
+				}
+			}
+		}
+		return nil
+	})
+	text.WriteString("\nVIOLATIONS\n")
+	for _, rule := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(text, "%7d  %s\n", counts[rule], rule)
+	}
+	for i, v := range told {
+		fmt.Fprintf(text, "\n%s: %s\n", v.Rule, v.Text)
+		if len(stories[i]) > 0 {
+			fmt.Fprintf(text, "  The first and last events that name %s (times in nanoseconds):\n    %s\n",
+				strings.Join(v.About, " or "), strings.Join(stories[i], "\n    "))
+		}
+	}
+	return err
+}
+
+// writeCounts shows what the run reached, so that a quiet run is not mistaken for a good one.
+func writeCounts(text *bytes.Buffer, v checker.Verdict) {
+	fmt.Fprintf(text, "\nWHAT HAPPENED\n%d layers: %d on another shard than their parent, %d uploaded after their deletion\n", v.Layers, v.Linked, v.Strays)
+	fmt.Fprintf(text, "the latest retry that got its outcome came after %v\n", v.LatestRetry.Round(time.Second))
+	for _, op := range slices.Sorted(maps.Keys(v.Results)) {
+		if op == history.Begin || op == history.Decoy || op == history.Bucket || op == history.Fault {
+			continue
+		}
+		fmt.Fprintf(text, "%-15s", op)
+		for _, result := range slices.Sorted(maps.Keys(v.Results[op])) {
+			fmt.Fprintf(text, "  %s %d", result, v.Results[op][result])
+		}
+		text.WriteString("\n")
+	}
+}
+
+// command returns the command line of a run with these options.
+func (o Options) command() string {
+	line := fmt.Sprintf("tidemark torture --seed %d --duration %v --rate %v --token-window %v", o.Seed, o.Duration, o.Rate, o.TokenWindow)
+	if o.Given != nil {
+		return line + " --cluster FILE"
+	}
+	line += fmt.Sprintf(" --nodes %d --replicas %d --spares %d --shards %d --gap %v", o.Nodes, o.Replicas, o.Spares, o.Shards, o.Gap)
+	if o.FullMarkOnly {
+		line += " --full-mark-only"
+	}
+	if len(o.Kinds) > 0 {
+		line += " --faults " + strings.Join(o.Kinds, ",")
+	}
+	return line
+}
+
+// Tidy removes the data of a run that passed, and keeps its record, report and logs.
+func Tidy(dir string) error {
+	entries, _ := os.ReadDir(filepath.Join(dir, clusterName)) // a given cluster has none
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".log" {
+			continue
+		}
+		if err := os.RemoveAll(filepath.Join(dir, clusterName, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}

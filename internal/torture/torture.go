@@ -1,0 +1,217 @@
+// Package torture tests the promises of docs/guarantees.md: it puts real
+// processes under load, breaks them, records everything that their clients see,
+// and has the record judged.
+//
+//	workload  hosts and users             proxy    the network and the store's front
+//	faults    what breaks, and when       history  the record
+//	checker   the judge, which imports nothing but history
+package torture
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/torture/checker"
+	"github.com/tidemark/tidemark/internal/torture/faults"
+	"github.com/tidemark/tidemark/internal/torture/history"
+	"github.com/tidemark/tidemark/internal/torture/proxy"
+	"github.com/tidemark/tidemark/internal/torture/workload"
+)
+
+// The files of a run's directory.
+const (
+	historyName = "history.jsonl.gz"
+	clusterName = "cluster"
+	// ReportName is the file for people.
+	ReportName = "report.txt"
+)
+
+// Options describe a run.
+type Options struct {
+	faults.Options
+	// Dir gets the record, the report and the local cluster. It must not exist yet.
+	Dir      string
+	Duration time.Duration
+	// Rate is the sessions that start each second. A session makes about ten calls.
+	Rate float64
+	// TokenWindow is the cluster's. For a given cluster, zero means unknown.
+	TokenWindow time.Duration
+
+	// Given is a cluster with no other users and no data, which somebody else
+	// breaks, and heals within Duration. Without it, the run starts its own.
+	Given *clusterfile.File
+
+	// Binary is the program that a local cluster runs. It defaults to this one.
+	Binary        string
+	Nodes, Shards int
+	FullMarkOnly  bool
+}
+
+// Defaults returns the options of an ordinary run, without a seed or a directory.
+func Defaults() Options {
+	return Options{
+		Options:     faults.Options{Gap: 3 * time.Second, Patience: 3 * time.Minute, Replicas: 3},
+		Duration:    5 * time.Minute,
+		Rate:        150,
+		TokenWindow: 30 * time.Second,
+		Nodes:       3,
+		Shards:      4,
+	}
+}
+
+// A run is a cluster under load. With a given cluster, the last three are nil.
+type run struct {
+	Options
+	record   *history.Recorder
+	users    *workload.Workload
+	network  *proxy.Network
+	cluster  *local.Cluster
+	injector *faults.Injector
+}
+
+// A script is what happens to the cluster while the workload runs. It reports
+// whether the cluster has been recovering, so that it is worth going on.
+type script func(context.Context, *run) (bool, error)
+
+// Run makes a run, has it judged and writes the report. An error means that
+// the test could not be carried out; broken promises are in the verdict.
+func Run(ctx context.Context, o Options) (checker.Verdict, error) {
+	return play(ctx, o, func(ctx context.Context, r *run) (bool, error) {
+		if r.Given == nil {
+			return r.injector.Run(ctx, r.Duration)
+		}
+		select {
+		case <-time.After(r.Duration):
+		case <-ctx.Done():
+		}
+		return true, nil
+	})
+}
+
+func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err error) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(o.Dir), 0o755), os.Mkdir(o.Dir, 0o755)); err != nil {
+		return checker.Verdict{}, err
+	}
+	r := &run{Options: o}
+	if r.record, err = history.Create(filepath.Join(o.Dir, historyName)); err != nil {
+		return checker.Verdict{}, err
+	}
+	if err = r.start(ctx); err == nil {
+		err = r.torment(ctx, s)
+	}
+	err = errors.Join(err, r.stop(), r.record.Close(), ctx.Err())
+	verdict, unjudged := Judge(o.Dir, err)
+	return verdict, errors.Join(err, unjudged)
+}
+
+func (r *run) start(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	file := r.Given
+	if file == nil {
+		r.network = proxy.New(r.Seed, r.record)
+		r.cluster, err = local.Start(ctx, local.Options{Binary: r.Binary, Dir: filepath.Join(r.Dir, clusterName),
+			Nodes: r.Nodes, Shards: r.Shards, Configure: r.configure, Front: r.front})
+		if err != nil {
+			return err
+		}
+		file = new(r.cluster.File())
+	}
+	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(),
+		Setting: history.Setting{TokenWindow: r.TokenWindow, StoreWatched: r.Given == nil, Command: r.command()}}
+	for _, s := range file.Stores() {
+		users.Stores = append(users.Stores, s.Store)
+	}
+	if r.users, err = workload.New(ctx, r.record, users); err != nil || r.Given != nil {
+		return err
+	}
+	r.injector, err = faults.New(r.Options.Options, r.cluster, r.network, r.users, r.record)
+	return err
+}
+
+// configure shortens every period, so that a run of minutes sees replicas
+// replaced, tokens expire, full marks and strays.
+func (r *run) configure(_ int, c *config.Node) {
+	c.Replicas, c.ReplaceAfter, c.CacheMiB = r.Replicas, 10*time.Second, 64
+	c.Collector.TokenWindow, c.Collector.MarkRest, c.Collector.ReconcileRest = r.TokenWindow, 2*time.Second, 5*time.Second
+	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly}
+}
+
+func (r *run) front(name, address string) (string, error) {
+	if name == "store1" {
+		return r.network.FrontStore(name, address, func() config.Store { return r.cluster.Buckets()[0] })
+	}
+	return r.network.FrontNode(name, address)
+}
+
+// torment runs the script under load, heals the cluster and audits it.
+func (r *run) torment(ctx context.Context, s script) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var supervisor sync.WaitGroup
+	defer supervisor.Wait()
+	defer cancel()
+	if r.injector != nil {
+		supervisor.Go(func() { r.injector.Supervise(ctx) })
+	}
+	r.users.Start(ctx, r.Rate)
+	recovering, err := s(ctx, r)
+	if err != nil || !recovering {
+		cancel()
+		r.users.Stop()
+		return err
+	}
+	if r.network != nil {
+		r.network.Heal()
+	}
+	if !r.within(r.Patience, cancel, "answer the last requests", r.users.Stop) {
+		return nil
+	}
+	// The audit waits for the collector six times, and then has something to record.
+	if !r.within(7*r.Patience, cancel, "answer the audit", func() { err = r.users.Audit(ctx, r.Patience) }) {
+		return nil
+	}
+	return err
+}
+
+// within does something that a healed cluster must let finish.
+func (r *run) within(limit time.Duration, cancel func(), what string, do func()) bool {
+	e := history.Event{Op: history.Recovery, Start: r.record.Now(), Result: history.OK}
+	timer := time.AfterFunc(limit, cancel)
+	do()
+	if !timer.Stop() {
+		e.Result, e.Detail = history.Failed, fmt.Sprintf("the healed cluster did not %s within %v", what, limit)
+	}
+	r.record.Add(e)
+	return e.Result == history.OK
+}
+
+// stop ends the local cluster, and records the trouble that its processes survived.
+func (r *run) stop() (err error) {
+	if r.network != nil {
+		defer r.network.Close()
+	}
+	if r.cluster == nil {
+		return nil
+	}
+	err = r.cluster.Close()
+	for _, p := range append(r.cluster.Nodes(), r.cluster.Stores()...) {
+		log, unread := os.ReadFile(p.Log)
+		err = errors.Join(err, unread)
+		for _, sign := range []string{"WARNING: DATA RACE", "panic serving"} {
+			if _, rest, found := bytes.Cut(log, []byte(sign)); found {
+				r.record.Add(history.Event{Op: history.Exit, Start: r.record.Now(), Name: p.Name, Result: history.Failed,
+					Detail: fmt.Sprintf("%s has %s%.2000s", p.Log, sign, rest)})
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/torture/history"
+)
+
+// dropAnchors publishes a root on each shard. New holders get their homes in
+// turn, so it registers hosts until it has been to all.
+func (w *Workload) dropAnchors(ctx context.Context) error {
+	s := w.Session(ctx, nil)
+	for i := 0; slices.Contains(w.anchors, nil); i++ {
+		if s.host = s.Register("operator", fmt.Sprint("boot", i)); s.host == nil {
+			return fmt.Errorf("the cluster registered no host before any fault: %v", context.Cause(ctx))
+		}
+		if w.operator == nil {
+			w.operator = s.host
+		}
+		snapshot, ok := s.Build(nil, 1)
+		if !ok {
+			return fmt.Errorf("the cluster published no snapshot before any fault; see the record (%v)", context.Cause(ctx))
+		}
+		shard, _ := ids.ShardOf(snapshot.Head.ID)
+		w.anchors[shard] = snapshot.Head
+	}
+	w.plantDecoys(ctx, w.anchors[0])
+	return ctx.Err()
+}
+
+// Probe returns once every shard has committed a write that was sent after
+// the call, and reports whether that was before ctx ended.
+func (w *Workload) Probe(ctx context.Context) bool {
+	var probes sync.WaitGroup
+	for _, anchor := range w.anchors {
+		probes.Go(func() {
+			s := w.Session(ctx, w.operator)
+			persist(ctx, func() bool { // a token may expire while its shard is down
+				hold := s.Call(s.Request(history.Pin, anchor)).Live()
+				return hold != "" && s.Call(history.Event{Op: history.Release, Hold: hold}).OK()
+			})
+		})
+	}
+	probes.Wait()
+	return ctx.Err() == nil
+}
+
+// Audit records the state of a healed cluster after Stop: first with the
+// snapshots and holds that are left, and then with none. Each time the
+// collector has patience to finish, and then the record gets what there is.
+func (w *Workload) Audit(ctx context.Context, patience time.Duration) error {
+	s := w.Session(ctx, w.operator)
+	snapshots, holds := s.takeStock(patience)
+	each(snapshots, func(t history.Thing) {
+		s := w.Session(ctx, w.operator)
+		if h, ok := s.pinSnapshot(Snapshot{ID: t.ID}); ok {
+			s.Read(ctx, h.Head, h.Answer)
+			s.Call(history.Event{Op: history.Release, Hold: h.Live()})
+		}
+	})
+	each(holds, func(t history.Thing) {
+		if head := w.layer(t.Layer); head != nil {
+			w.Read(ctx, head, Answer{})
+		}
+	})
+	if err := w.recordBucket(ctx, patience, slices.Concat(snapshots, holds)); err != nil {
+		return err
+	}
+	w.inspect(ctx, patience, false)
+
+	each(snapshots, func(t history.Thing) { w.Session(ctx, nil).Delete(Snapshot{ID: t.ID}) })
+	each(w.holders, func(h string) { w.Session(ctx, nil).Call(history.Event{Op: history.FenceHost, Holder: h}) })
+	s.takeStock(patience)
+	if err := w.recordBucket(ctx, patience, nil); err != nil {
+		return err
+	}
+	w.inspect(ctx, patience, true)
+	return ctx.Err()
+}
+
+func each[T any](items []T, do func(T)) {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, item := range items {
+		group.Go(func() error {
+			do(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // nothing returns an error
+}
+
+// takeStock lists every snapshot and hold, once the fences have done their work.
+func (s *Session) takeStock(patience time.Duration) (snapshots, holds []history.Thing) {
+	for _, namespace := range namespaces {
+		snapshots = append(snapshots, s.Call(history.Event{Op: history.ListSnapshots, Name: namespace}).Things...)
+	}
+	waiting, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	for i := range hostCount + 1 {
+		name := fmt.Sprint("host", i)
+		if i == hostCount {
+			name = s.operator.name
+		}
+		for _, holder := range s.Call(history.Event{Op: history.ListHolders, Name: name}).Things {
+			list := history.Event{Op: history.ListHolds, Holder: holder.ID}
+			persist(waiting, func() bool { return !holder.Gone || len(s.Call(list).Things) == 0 })
+			list.Settled = true
+			holds = append(holds, s.Call(list).Things...)
+		}
+	}
+	return snapshots, holds
+}
+
+// recordBucket lists the bucket until it has nothing but the chains of these
+// references, or patience runs out, and records the last listing.
+func (w *Workload) recordBucket(ctx context.Context, patience time.Duration, references []history.Thing) (err error) {
+	reachable := map[string]bool{}
+	for _, t := range references {
+		for _, l := range w.layer(t.Layer).Chain() {
+			reachable[l.ID] = true
+		}
+	}
+	garbage := func(key string) bool {
+		return strings.HasPrefix(key, "layers/"+w.repository+"/") && !reachable[path.Base(key)] && !slices.Contains(w.decoys, key)
+	}
+	e := history.Event{Op: history.Bucket}
+	deadline := time.Now().Add(patience)
+	persist(ctx, func() bool {
+		e.Start = w.record.Now()
+		e.Keys, e.Problems, err = w.listBuckets(ctx)
+		e.Problems = slices.DeleteFunc(e.Problems, func(key string) bool { return !garbage(key) })
+		return err == nil && len(e.Problems) == 0 && !slices.ContainsFunc(e.Keys, garbage) || time.Now().After(deadline)
+	})
+	if err != nil {
+		return fmt.Errorf("list the bucket: %w", err)
+	}
+	w.record.Add(e)
+	return nil
+}
+
+// inspect records what each shard says of itself. Counts have patience to
+// reach zero, but a problem that Check reports once is a problem.
+func (w *Workload) inspect(ctx context.Context, patience time.Duration, empty bool) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for shard := range uint32(len(w.anchors)) {
+		e := history.Event{Op: history.Inspection, Start: w.record.Now(), Result: history.OK}
+		complain := func(format string, args ...any) {
+			e.Result = history.Failed
+			e.Problems = append(e.Problems, fmt.Sprintf("shard %d: ", shard)+fmt.Sprintf(format, args...))
+		}
+		var status *api.GetCollectorResponse
+		var err error
+		idle := func() bool {
+			return err == nil && status.Proposed == 0 && status.Condemned == 0 &&
+				(!empty || status.Layers == 0 && status.Bytes == 0 && status.Snapshots == 0 && status.Holds == 0 && status.Links == 0)
+		}
+		persist(ctx, func() bool {
+			status, err = w.Admin().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
+			return idle() || waiting.Err() != nil
+		})
+		if !idle() || status.GetPaused() != "" {
+			complain("the collector has not finished: %v (error: %v)", status, err)
+		}
+		var report *api.CheckResponse
+		persist(ctx, func() bool {
+			report, err = w.Admin().Check(ctx, &api.CheckRequest{Shard: shard})
+			return err == nil || waiting.Err() != nil
+		})
+		if err != nil || report.GetProblemCount() > 0 || empty && report.GetObjects() > 0 {
+			complain("Check says: %v (error: %v)", report, err)
+		}
+		e.Detail = fmt.Sprint(status, " ", report)
+		w.record.Add(e)
+	}
+}

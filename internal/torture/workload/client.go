@@ -1,0 +1,242 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/torture/history"
+)
+
+const (
+	attemptTimeout = 3 * time.Second
+	// tokenLabel lets a listed snapshot be traced to the request that made it.
+	tokenLabel = "token"
+)
+
+// An Answer is a recorded attempt, with the part of its reply that is not recorded.
+type Answer struct {
+	history.Event
+	// transfers has the presigned request for each layer that came with one.
+	transfers map[string]*api.Transfer
+}
+
+// OK reports whether the call succeeded.
+func (a Answer) OK() bool { return a.Result == history.OK }
+
+// Live returns the ID of the hold or snapshot that the call made, or "" if
+// there is none or it is gone already.
+func (a Answer) Live() string {
+	if !a.OK() || len(a.Things) != 1 || a.Things[0].Gone {
+		return ""
+	}
+	return a.Things[0].ID
+}
+
+// A client sends each attempt to any node, leader or not, and records it.
+type client struct {
+	record *history.Recorder
+	// transports speak HTTP/1.1 and h2c.
+	transports [2]*http.Client
+
+	mu    sync.Mutex
+	nodes []*node
+}
+
+type node struct {
+	url    string
+	stubs  [2]api.RepositoryServiceClient
+	admin  api.AdminServiceClient
+	failed time.Time
+}
+
+func newClient(record *history.Recorder) *client {
+	h2c := new(http.Protocols)
+	h2c.SetUnencryptedHTTP2(true)
+	pings := &http.HTTP2Config{SendPingTimeout: attemptTimeout, PingTimeout: attemptTimeout}
+	return &client{record: record, transports: [2]*http.Client{
+		{Transport: &http.Transport{MaxIdleConnsPerHost: 512}},
+		{Transport: &http.Transport{Protocols: h2c, HTTP2: pings}},
+	}}
+}
+
+// SetNodes says which nodes there are now.
+func (c *client) SetNodes(urls []string) {
+	var nodes []*node
+	for _, url := range urls {
+		n := &node{url: url, admin: api.NewAdminServiceClient(c.transports[0], url)}
+		for i, transport := range c.transports {
+			n.stubs[i] = api.NewRepositoryServiceClient(transport, url, connect.WithAcceptCompression("gzip", nil, nil))
+		}
+		nodes = append(nodes, n)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes = nodes
+}
+
+// pick prefers a node that has not just failed, but keeps some calls going to
+// those that have: a node that is cut off is the likeliest to answer wrongly.
+func (c *client) pick() *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[rand.N(len(c.nodes))]
+	for tries := 0; tries < 2 && time.Since(n.failed) < time.Second; tries++ {
+		n = c.nodes[rand.N(len(c.nodes))]
+	}
+	return n
+}
+
+// Admin returns the operator's calls on some node.
+func (c *client) Admin() api.AdminServiceClient { return c.pick().admin }
+
+// Topology asks some node for the leader of each shard.
+func (c *client) Topology(ctx context.Context) (*api.GetTopologyResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return c.pick().stubs[0].GetTopology(ctx, &api.GetTopologyRequest{})
+}
+
+// Attempt sends a request once. The event says what to send.
+func (c *client) Attempt(ctx context.Context, request history.Event) Answer {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	n, a := c.pick(), Answer{Event: request}
+	a.Node, a.Start, a.Result = n.url, c.record.Now(), history.OK
+	if err := a.send(ctx, n.stubs[rand.N(len(n.stubs))]); err != nil {
+		a.Result, a.Detail, a.Things = string(api.ReasonOf(err)), fmt.Sprintf("%.200s", err), nil
+	}
+	a.End = c.record.Now()
+	c.record.Add(a.Event)
+	if !a.Answered() {
+		c.mu.Lock()
+		n.failed = time.Now()
+		c.mu.Unlock()
+	}
+	return a
+}
+
+// persist repeats an attempt until it reports that it is done, or ctx ends.
+func persist(ctx context.Context, attempt func() (done bool)) {
+	for wait := 20 * time.Millisecond; ctx.Err() == nil && !attempt(); wait = min(2*wait, time.Second) {
+		select {
+		case <-time.After(wait/2 + rand.N(wait)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (err error) {
+	switch a.Op {
+	case history.RegisterHost:
+		r, err := stub.RegisterHost(ctx, &api.RegisterHostRequest{Host: a.Name, BootId: a.Boot})
+		a.Things = []history.Thing{{ID: r.GetHolder()}}
+		return err
+	case history.Pin:
+		request := &api.PinRequest{Token: a.Token, Holder: a.Holder, Target: &api.PinRequest_Layer{Layer: a.Layer}, Presign: rand.N(4) == 0}
+		if a.Snapshot != "" {
+			request.Target = &api.PinRequest_Snapshot{Snapshot: a.Snapshot}
+		}
+		r, err := stub.Pin(ctx, request)
+		a.Things = []history.Thing{holdOf(r.GetHold())}
+		a.takeChain(r.GetChain())
+		return err
+	case history.AddLayers:
+		request := &api.AddLayersRequest{Token: a.Token, Holder: a.Holder, Parent: a.Layer, Presign: true}
+		for _, s := range a.Specs {
+			request.Layers = append(request.Layers, &api.LayerSpec{Kind: s.Kind, Size: s.Size, Sha256: s.SHA256})
+		}
+		r, err := stub.AddLayers(ctx, request)
+		a.Things, a.Layers = []history.Thing{holdOf(r.GetHold())}, a.take(r.GetLayers())
+		return err
+	case history.Publish:
+		r, err := stub.Publish(ctx, &api.PublishRequest{Token: a.Token, Holder: a.Holder, Head: a.Layer,
+			Namespace: a.Name, Labels: map[string]string{tokenLabel: a.Token}})
+		a.Things = []history.Thing{snapshotOf(r.GetSnapshot())}
+		return err
+	case history.GetSnapshot:
+		r, err := stub.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: a.Snapshot})
+		a.Things = []history.Thing{snapshotOf(r.GetSnapshot())}
+		a.takeChain(r.GetChain())
+		return err
+	case history.GetLayer:
+		r, err := stub.GetLayer(ctx, &api.GetLayerRequest{Layer: a.Layer})
+		if err == nil {
+			a.Layers = a.take([]*api.Layer{r.GetLayer()})
+		}
+		return err
+	case history.Seal:
+		_, err = stub.Seal(ctx, &api.SealRequest{Layer: a.Layer})
+	case history.Release:
+		_, err = stub.Release(ctx, &api.ReleaseRequest{Hold: a.Hold})
+	case history.DeleteSnapshot:
+		_, err = stub.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: a.Snapshot})
+	case history.FenceHost:
+		_, err = stub.FenceHost(ctx, &api.FenceHostRequest{Holder: a.Holder, Reason: "torture"})
+	default:
+		size := []int32{0, 7, 1000}[rand.N(3)]
+		for page, err := a.listPage(ctx, stub, size, ""); page != "" || err != nil; page, err = a.listPage(ctx, stub, size, page) {
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// listPage adds a page of a listing to the answer, and returns the next one's token.
+func (a *Answer) listPage(ctx context.Context, stub api.RepositoryServiceClient, size int32, page string) (string, error) {
+	switch a.Op {
+	case history.ListHolds:
+		r, err := stub.ListHolds(ctx, &api.ListHoldsRequest{Holder: a.Holder, PageSize: size, PageToken: page})
+		for _, h := range r.GetHolds() {
+			a.Things = append(a.Things, holdOf(h))
+		}
+		return r.GetNextPageToken(), err
+	case history.ListSnapshots:
+		r, err := stub.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Name, PageSize: size, PageToken: page})
+		for _, s := range r.GetSnapshots() {
+			a.Things = append(a.Things, snapshotOf(s))
+		}
+		return r.GetNextPageToken(), err
+	default:
+		r, err := stub.ListHolders(ctx, &api.ListHoldersRequest{Host: a.Name, PageSize: size, PageToken: page})
+		for _, h := range r.GetHolders() {
+			a.Things = append(a.Things, history.Thing{ID: h.Id, Token: h.BootId, Owner: h.Host, Gone: h.Fenced})
+		}
+		return r.GetNextPageToken(), err
+	}
+}
+
+func holdOf(h *api.Hold) history.Thing {
+	return history.Thing{ID: h.GetId(), Token: h.GetToken(), Owner: h.GetHolder(), Layer: h.GetLayer(), Gone: h.GetReleased()}
+}
+
+func snapshotOf(s *api.Snapshot) history.Thing {
+	return history.Thing{ID: s.GetId(), Token: s.GetLabels()[tokenLabel], Owner: s.GetNamespace(), Layer: s.GetHead(), Gone: s.GetDeleted()}
+}
+
+// take converts layers for the record, and keeps their presigned requests.
+func (a *Answer) take(layers []*api.Layer) (out []history.Layer) {
+	a.transfers = map[string]*api.Transfer{}
+	for _, l := range layers {
+		a.transfers[l.GetId()] = l.GetTransfer()
+		out = append(out, history.Layer{ID: l.GetId(), Parent: l.GetParent(), Key: l.GetKey(),
+			Spec:  history.Spec{Kind: l.GetSpec().GetKind(), Size: l.GetSpec().GetSize(), SHA256: l.GetSpec().GetSha256()},
+			State: strings.ToLower(strings.TrimPrefix(l.GetState().String(), "LAYER_STATE_"))})
+	}
+	return out
+}
+
+func (a *Answer) takeChain(chain []*api.Layer) {
+	for _, l := range a.take(chain) {
+		a.Chain = history.Extend(a.Chain, l)
+	}
+}
