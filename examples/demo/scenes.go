@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+var scenes = []struct {
+	title string
+	play  func(*demo, context.Context) error
+}{
+	{"A host publishes a template: a disk layer and a memory layer.", (*demo).publishTemplate},
+	{"Three sandboxes are forked from it, and checkpointed. They share its layers.", (*demo).fork},
+	{"Another host restores sandbox 1. The user deletes all three snapshots.", (*demo).deleteWhileHeld},
+	{"A node is killed. The job goes on.", (*demo).killNode},
+	{"Its last snapshot is deleted, sandbox 1 stops, and its host releases the hold.", (*demo).release},
+	{"A host crashes with a hold on the template, which the user then deletes.", (*demo).crashHost},
+}
+
+type demo struct {
+	out     io.Writer
+	cluster *local.Cluster
+	sdk     *client.Client
+
+	builder, runner *client.Host
+	template        string
+	forks           []string
+	running         *client.Hold
+	groups          []group
+}
+
+func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.out, "   "+format+"\n", args...) }
+
+// checkpoint publishes two new layers on top of a parent layer.
+func (d *demo) checkpoint(ctx context.Context, name, parent string, size int) (id string, err error) {
+	data := make([]byte, 2*size)
+	rand.Read(data)
+	draft, err := d.builder.AddLayers(ctx, parent, client.Bytes("disk", data[:size]), client.Bytes("memory", data[size:]))
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
+	snapshot, err := draft.Publish(ctx, "demo", map[string]string{"name": name})
+	if err != nil {
+		return "", err
+	}
+	d.groups = append(d.groups, group{name, draft.Layers()})
+	d.say("published %s as %s", name, snapshot.Id)
+	return snapshot.Id, nil
+}
+
+func (d *demo) publishTemplate(ctx context.Context) (err error) {
+	if d.builder, err = d.sdk.Register(ctx, "builder", "boot-1"); err != nil {
+		return err
+	}
+	if d.template, err = d.checkpoint(ctx, "template", "", 8<<20); err != nil {
+		return err
+	}
+	return d.watch(ctx, "template")
+}
+
+func (d *demo) fork(ctx context.Context) error {
+	for i := range 3 {
+		hold, err := d.builder.Pin(ctx, d.template)
+		if err != nil {
+			return err
+		}
+		id, err := d.checkpoint(ctx, fmt.Sprint("sandbox ", i+1), hold.Head(), 1<<20)
+		if err := errors.Join(err, hold.Release(ctx)); err != nil {
+			return err
+		}
+		d.forks = append(d.forks, id)
+	}
+	return d.watch(ctx, "template", "sandbox 1", "sandbox 2", "sandbox 3")
+}
+
+func (d *demo) deleteWhileHeld(ctx context.Context) (err error) {
+	if d.runner, err = d.sdk.Register(ctx, "runner", "boot-1"); err != nil {
+		return err
+	}
+	if d.running, err = d.runner.Pin(ctx, d.forks[0]); err != nil {
+		return err
+	}
+	for _, id := range d.forks {
+		if err := d.sdk.DeleteSnapshot(ctx, id); err != nil {
+			return err
+		}
+	}
+	if err := d.watch(ctx, "template", "sandbox 1"); err != nil {
+		return err
+	}
+	if _, err = d.runner.Pin(ctx, d.forks[0]); !errors.Is(err, api.SnapshotDeleted) {
+		return fmt.Errorf("a pin of a deleted snapshot got %v", err)
+	}
+	d.say("a new pin of sandbox 1 is refused (%s), but the hold stands", api.ReasonOf(err))
+	return d.verify(ctx, d.running)
+}
+
+func (d *demo) verify(ctx context.Context, hold *client.Hold) error {
+	for i := range hold.Chain() {
+		if err := hold.Copy(ctx, io.Discard, i); err != nil {
+			return err
+		}
+	}
+	d.say("read all %d layers under hold %s; every SHA-256 matches", len(hold.Chain()), hold.ID())
+	return nil
+}
+
+func (d *demo) killNode(ctx context.Context) error {
+	topology, err := d.sdk.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return err
+	}
+	// Shard 0 has the holders, so its leader is sure to be missed.
+	nodes := d.cluster.Nodes()
+	victim := nodes[max(0, slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == topology.Leaders[0] }))]
+	victim.Kill()
+	d.say("kill -9 %d (%s)", victim.PID(), victim.Name)
+	id, err := d.checkpoint(ctx, "sandbox 1 later", d.running.Head(), 1<<20)
+	if err != nil {
+		return err
+	}
+	hold, err := d.runner.Pin(ctx, id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.verify(ctx, hold), hold.Release(ctx), d.watch(ctx, "template", "sandbox 1", "sandbox 1 later"), d.sdk.DeleteSnapshot(ctx, id))
+}
+
+func (d *demo) release(ctx context.Context) error {
+	if err := d.running.Release(ctx); err != nil {
+		return err
+	}
+	return d.watch(ctx, "template")
+}
+
+func (d *demo) crashHost(ctx context.Context) error {
+	doomed, err := d.sdk.Register(ctx, "doomed", "boot-1")
+	if err != nil {
+		return err
+	}
+	hold, err := doomed.Pin(ctx, d.template)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.sdk.DeleteSnapshot(ctx, d.template), d.verify(ctx, hold)); err != nil {
+		return err
+	}
+	d.say("holds never expire, so the bytes stay until an operator fences %s", doomed.ID())
+	if err := d.sdk.Fence(ctx, doomed.ID(), "powered off"); err != nil {
+		return err
+	}
+	return d.watch(ctx)
+}
