@@ -9,10 +9,13 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build torture test lint model simulate fuzz power-cut generate system-packages clean help
+.PHONY: build demo torture test lint model simulate fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
+
+demo: build ## Start a cluster, run the main job where one can watch it, and clean up
+	go run ./examples/demo
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1.
 test: system-packages lint model ## Run the linters, the models, and all tests with the race detector
@@ -59,11 +62,11 @@ generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make th
 	@rm -f $(firstword $(subst @, ,$@))@*
 	@mkdir -p $(@D) && touch $@
 
-# The race detector needs a C compiler, and some tests use curl as the client.
+# The race detector needs a C compiler, and some tests use curl and jq as the client.
 system-packages:
-	@{ command -v "$$(go env CC)" && command -v curl; } >/dev/null \
-		|| { apt-get update && apt-get install -y gcc libc6-dev curl; } \
-		|| { echo "install a C compiler and curl, then run make again"; exit 1; }
+	@{ command -v "$$(go env CC)" && command -v curl && command -v jq; } >/dev/null \
+		|| { apt-get update && apt-get install -y gcc libc6-dev curl jq; } \
+		|| { echo "install a C compiler, curl and jq, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
 	rm -rf bin .tools
