@@ -76,18 +76,37 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 	wantHolds(t, f, 0, 0)
 }
 
+// wantCut makes a pin whose first try hangs. It gives up during the second, to
+// read in the error why the first was cut short.
+func wantCut(t *testing.T, f *fake, c *client.Client, why string, hangs func(request) bool) {
+	t.Helper()
+	ctx, giveUp := context.WithCancel(patient(t))
+	defer giveUp()
+	f.inject(func(r request) bool {
+		if r.name == "Pin" && f.count("Pin") == 2 {
+			giveUp()
+			return r.hang()
+		}
+		return hangs(r) && r.hang()
+	})
+	began := time.Now()
+	_, err := c.Raw().Pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
+	t.Logf("moved on after %v", time.Since(began))
+	if got := f.where("Pin"); err == nil || !strings.Contains(err.Error(), why) || got[0] != 0 || got[1] == 0 {
+		t.Fatalf("pins went to nodes %v, and the error is %v", got, err)
+	}
+}
+
 // The frozen node is still named as the leader, so only its silence can move the call.
 func TestFrozenNodeIsLeft(t *testing.T) {
 	t.Parallel()
-	f, _, host := start(t)
-	f.inject(func(r request) bool { return r.node == 0 && r.hang() })
-	began := time.Now()
-	for range 3 {
+	f, c, host := start(t)
+	wantCut(t, f, c, "silent", func(r request) bool { return r.node == 0 })
+	for range 5 {
 		_, err := host.Pin(patient(t), snapshot)
 		check(t, err)
 	}
-	t.Logf("failed over in %v", time.Since(began))
-	if got := f.where("Pin"); got[0] != 0 || slices.Contains(got[1:], 0) {
+	if got := f.where("Pin"); slices.Contains(got[1:], 0) {
 		t.Fatalf("pins went to nodes %v", got)
 	}
 	f.inject(nil)
@@ -99,26 +118,19 @@ func TestFrozenNodeIsLeft(t *testing.T) {
 
 func TestCallStuckAtDeposedLeaderMovesOn(t *testing.T) {
 	t.Parallel()
-	f, _, host := start(t)
-	f.injectFirst(1, "Pin", func(r request) bool {
-		f.with(func() { f.leader = 2 })
-		return r.hang()
+	f, c, _ := start(t)
+	wantCut(t, f, c, "new leader", func(r request) bool {
+		if r.name == "Pin" {
+			f.with(func() { f.leader = 2 })
+		}
+		return r.name == "Pin"
 	})
-	began := time.Now()
-	_, err := host.Pin(patient(t), snapshot)
-	check(t, err)
-	t.Logf("moved on in %v", time.Since(began))
-	if got := f.where("Pin"); !slices.Equal(got, []int{0, 2}) {
-		t.Fatalf("pins went to nodes %v", got)
-	}
 }
 
 func TestSwallowedRequestIsSentAgain(t *testing.T) {
 	t.Parallel()
-	f, _, host := start(t)
-	f.injectFirst(1, "Pin", request.hang)
-	_, err := host.Pin(patient(t), snapshot)
-	check(t, err)
+	f, c, _ := start(t)
+	wantCut(t, f, c, "no reply in time", func(r request) bool { return r.name == "Pin" })
 }
 
 func TestSlowClusterGetsNoRepeats(t *testing.T) {
