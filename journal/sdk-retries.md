@@ -23,7 +23,7 @@ One goroutine looks at the list of tries every 50 ms, so a call has no timer. Wh
 2. its shard has a new leader, and it is 500 ms old; or
 3. it is 4 s old. This is for a request that the network swallowed. The next try gets 8 s, and so on.
 
-Against fake nodes, a call leaves a frozen node after about 1.1 s and a deposed leader after about 0.55 s. `Check` and `DryRunMark` are exempt from all three rules.
+Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed leader after about 0.55 s. `Check` and `DryRunMark` are exempt from all three rules.
 
 The first tests of rules 1 and 2 could not fail. With either rule switched off they still passed, because rule 3 rescued the call. They now read from the error which rule made the cut, and each fails without its rule.
 
