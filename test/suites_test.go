@@ -3,8 +3,6 @@ package test
 import (
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/local"
 )
 
 type scenario struct {
@@ -13,15 +11,16 @@ type scenario struct {
 }
 
 // play runs scenarios one after another on one cluster.
-func play(t *testing.T, cluster *local.Cluster, scenarios []scenario) {
+func play(t *testing.T, nodes, shards int, scenarios []scenario) {
+	t.Parallel()
+	cluster := startCluster(t, nodes, shards, time.Hour)
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) { s.run(enter(t, cluster)) })
 	}
 }
 
 func TestThreeNodes(t *testing.T) {
-	t.Parallel()
-	play(t, startCluster(t, 3, 4, time.Hour), []scenario{
+	play(t, 3, 4, []scenario{
 		{"PopularTemplateSpreadsAndAllGoes", popularTemplate}, // first, because it wants an empty cluster
 		{"EveryCallOnEveryNode", everyCallOnEveryNode},
 		{"ErrorReasons", errorReasons},
@@ -40,8 +39,7 @@ func TestThreeNodes(t *testing.T) {
 }
 
 func TestOneNode(t *testing.T) {
-	t.Parallel()
-	play(t, startCluster(t, 1, 2, time.Hour), []scenario{
+	play(t, 1, 2, []scenario{
 		{"Restart", oneNodeRestarts}, // first, because it wants an empty cluster
 		{"EveryCall", everyCallOnEveryNode},
 		{"StoreOutage", storeOutage},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -119,11 +120,11 @@ func (d *demo) killNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Shard 0 has the holders, so its leader is sure to be missed.
+	shard, _ := ids.ShardOf(d.running.Head())
 	nodes := d.cluster.Nodes()
-	victim := nodes[max(0, slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == topology.Leaders[0] }))]
+	victim := nodes[max(0, slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == topology.Leaders[shard] }))]
 	victim.Kill()
-	d.say("kill -9 %d (%s)", victim.PID(), victim.Name)
+	d.say("kill -9 %d (%s, which leads the shard of sandbox 1)", victim.PID(), victim.Name)
 	id, err := d.checkpoint(ctx, "sandbox 1 later", d.running.Head(), 1<<20)
 	if err != nil {
 		return err
