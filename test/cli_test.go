@@ -132,7 +132,7 @@ func guides(w *world) {
 		w.expect(script != "", guide+" to have no example")
 		cmd := w.command("bash", "-euxo", "pipefail", "-c", script)
 		cmd.Dir = w.TempDir()
-		w.Log(w.run(cmd, 0))
+		w.run(cmd, 0)
 	}
 }
 
@@ -150,17 +150,15 @@ func wrongPlaces(w *world) {
 		change(&c)
 		path := filepath.Join(w.TempDir(), "node.toml")
 		w.check(c.Save(path))
-		out := w.cli(1, "serve", "--config", path)
-		w.Log(out[strings.LastIndex(out, "tidemark:"):])
-		return out
+		return w.cli(1, "serve", "--config", path)
 	}
 	w.wantText(serve(func(c *config.Node) { c.Dir = w.TempDir() }), "in use")
 	node.Stop()
-	w.wantText(serve(func(c *config.Node) { c.Dir = otherNode.Dir }), "another")
-	w.wantText(serve(func(c *config.Node) { c.Stores = other.Buckets() }), "another")
+	w.wantText(serve(func(c *config.Node) { c.Dir = otherNode.Dir }), "belongs to", otherNode.URL)
+	w.wantText(serve(func(c *config.Node) { c.Stores = other.Buckets() }), "belongs to another repository")
 	w.wantText(serve(func(c *config.Node) { // a new cluster, on this one's bucket
 		c.URL, c.Listen, c.Founders, c.Dir = otherNode.URL, otherNode.Listen, nil, w.TempDir()
-	}), "another")
+	}), "belongs to repository", "empty bucket")
 
 	busy, err := net.Listen("tcp", "127.0.0.1:0")
 	w.check(err)

@@ -121,7 +121,6 @@ func TestJobGoesOnWithoutAnyOneNode(t *testing.T) {
 		node.Kill()
 		l.waitForProgress(w, "with "+node.Name+" killed")
 		w.restart(node)
-		w.waitForReplicas(node)
 	}
 	frozen := w.cluster.Nodes()[slices.Index(w.cluster.File().URLs(), w.leaderOf(0))]
 	frozen.Freeze()

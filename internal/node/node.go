@@ -62,7 +62,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.engine, n.router = replicas, server.NewRouter(c, n.layers.Repository(), replicas)
 	mux := http.NewServeMux()
 	mux.Handle("/cluster/", replicas.Handler())
-	n.router.Mount(mux)
+	n.router.Mount(mux, replicas.Rejoined)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
 	group, ctx := errgroup.WithContext(ctx)

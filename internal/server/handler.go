@@ -24,8 +24,9 @@ const (
 	callTimeout = 20 * time.Second
 )
 
-// Mount adds the services and the operator's pages to mux.
-func (r *Router) Mount(mux *http.ServeMux) {
+// Mount adds the services and the operator's pages to mux. The node is not
+// ready while rejoined returns an error.
+func (r *Router) Mount(mux *http.ServeMux, rejoined func() error) {
 	registry := prometheus.NewRegistry()
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tidemark_call_seconds",
@@ -47,7 +48,13 @@ func (r *Router) Mount(mux *http.ServeMux) {
 
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", r.ready)
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, req *http.Request) {
+		if err := rejoined(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		r.ready(w, req)
+	})
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -7,6 +7,7 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,7 @@ type Engine struct {
 	rebuilds *rate.Limiter
 	room     atomic.Int32
 	stopped  atomic.Bool
+	rejoined atomic.Bool
 
 	mu      sync.Mutex
 	keepers map[ids.Shard]*keeper
@@ -198,6 +200,26 @@ func (e *Engine) report() cluster.Report {
 		}
 	}
 	return report
+}
+
+// Rejoined returns nil once every replica that should be on this node has
+// passed the start gate and caught up. Until then, losing another node can
+// stop a shard. A replica that lags later does not change the answer.
+func (e *Engine) Rejoined() error {
+	if e.rejoined.Load() {
+		return nil
+	}
+	shards, hosted := e.peers.Members(), e.report().Hosted
+	if len(shards) < e.opts.Config.Shards {
+		return errors.New("this node has not heard of every shard yet")
+	}
+	for shard, members := range shards {
+		if r := hosted[shard]; members.At(e.self.URL) != 0 && !r.Ready {
+			return fmt.Errorf("this node's replica of shard %d is not back yet: %s", shard, cmp.Or(r.Why, "it is catching up"))
+		}
+	}
+	e.rejoined.Store(true)
+	return nil
 }
 
 // Leader implements engine.Engine.
