@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/bench/forest"
+)
+
+// The fixed parts of the workload. docs/workload.md explains them.
+const (
+	templateShare = 0.30 // of pins
+	templateZipf  = 1.1
+	doomedShare   = 0.80 // of new snapshots
+	lastPinShare  = 0.02 // of doomed snapshots: pinned as they are deleted
+	racingShare   = 0.25 // of those: the delete does not wait for the grant
+	replayShare   = 0.01 // of requests
+	readShare     = 0.021
+
+	// Namespace has the snapshots that the benchmark publishes.
+	Namespace = "bench"
+	// Timeout is how long a request may take before it is a miss.
+	Timeout = 5 * time.Second
+)
+
+// A Range is an interval from which times are drawn evenly.
+type Range struct{ Min, Max time.Duration }
+
+func (r Range) draw() time.Duration { return r.Min + rand.N(r.Max-r.Min+1) }
+
+// A Workload has the parts that can be changed, for all workers together.
+type Workload struct {
+	PinShare float64
+	Holders  int
+	Holds    int // that last for the whole run
+
+	HoldFor     Range
+	LiveFor     Range // of a doomed snapshot
+	ReplayAfter time.Duration
+	// GiveUpAfter is how long the end of a run waits for an object to go.
+	GiveUpAfter time.Duration
+
+	TokenWindow time.Duration // the cluster's
+	Collector   bool          // whether it runs
+}
+
+// Standard returns the standard workload.
+func Standard() Workload {
+	return Workload{
+		PinShare: 0.75, Holders: 2000, Holds: 40_000,
+		HoldFor: Range{time.Second, 10 * time.Second}, LiveFor: Range{5 * time.Second, time.Minute},
+		ReplayAfter: 90 * time.Second, GiveUpAfter: 65 * time.Second,
+		TokenWindow: 3 * time.Minute, Collector: true,
+	}
+}
+
+// FreshLayers returns n layers of 1 to 16 KiB of random bytes.
+func FreshLayers(n int) []client.Source {
+	sources := make([]client.Source, n)
+	for i := range sources {
+		data := make([]byte, 1<<10+rand.IntN(15<<10+1))
+		for at := 0; at < len(data); at += 8 {
+			var word [8]byte
+			le.PutUint64(word[:], rand.Uint64())
+			copy(data[at:], word[:])
+		}
+		sources[i] = client.Bytes(forest.RealKind, data)
+	}
+	return sources
+}
+
+func chance(p float64) bool { return rand.Float64() < p }
