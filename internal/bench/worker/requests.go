@@ -39,6 +39,10 @@ func (w *worker) restore(ctx context.Context, intended time.Time) {
 	} else if why == lastPin {
 		defer func() { go w.delete(s) }()
 	}
+	w.pin(ctx, intended, s, why)
+}
+
+func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why choice) {
 	host := w.hosts[rand.IntN(len(w.hosts))]
 	w.log.count(intended, score.Requests)
 	hold, err := host.Pin(ctx, s.id)

@@ -1,0 +1,86 @@
+package score
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestQuantilesAreCloseAndNeverLow(t *testing.T) {
+	var odd, even Histogram
+	for i := 1; i <= 10_000; i += 2 {
+		odd.Record(time.Duration(i) * time.Millisecond)
+		even.Record(time.Duration(i+1) * time.Millisecond)
+	}
+	odd.Merge(even)
+	for q, want := range map[float64]time.Duration{0.5: 5 * time.Second, 0.99: 9900 * time.Millisecond, 1: 10 * time.Second} {
+		if got := odd.Quantile(q); got < want || got > want+want/125 {
+			t.Errorf("quantile %v is %v, not %v", q, got, want)
+		}
+	}
+}
+
+// healthy returns a minute at 1,000 references a second, changed by spoil.
+func healthy(spoil func(second int, t *Tally)) Timeline {
+	l := Timeline{}
+	for second := range 60 {
+		t := l.At(second)
+		t.Counts[Offered], t.Counts[References], t.Counts[Requests] = 1000, 1000, 2500
+		t.Counts[Dropped] = 200
+		if second >= 3 {
+			t.Counts[Gone] = 200
+		}
+		record(t, Pin, 750, 5*time.Millisecond)
+		record(t, Add, 250, 5*time.Millisecond)
+		record(t, Reclaim, 50, 3*time.Second)
+		spoil(second, t)
+	}
+	return l
+}
+
+func record(t *Tally, timer Timer, n int, d time.Duration) {
+	for range n {
+		t.Times[timer].Record(d)
+	}
+}
+
+var judged = Span{10, 60}
+
+func TestEachLimitAloneFailsARate(t *testing.T) {
+	for why, spoil := range map[string]func(int, *Tally){
+		"":           func(int, *Tally) {},
+		"served":     func(_ int, t *Tally) { t.Counts[References] = 989 },
+		"pin p99":    func(_ int, t *Tally) { record(t, Pin, 8, GrantLimit) },
+		"add p99":    func(_ int, t *Tally) { record(t, Add, 3, GrantLimit) },
+		"misses":     func(_ int, t *Tally) { t.Counts[Misses] = 3 },
+		"reclaim":    func(_ int, t *Tally) { record(t, Reclaim, 1, ReclaimLimit) },
+		"backlog":    func(_ int, t *Tally) { t.Counts[Gone] = 180 },
+		"violations": func(second int, t *Tally) { t.Counts[Violations] = int64(max(0, 1-second)) }, // in the warm-up
+	} {
+		v := healthy(spoil).Judge(1000, judged, true)
+		if v.Held != (why == "") || len(v.NotHeld) > 1 || !strings.Contains(strings.Join(v.NotHeld, ""), why) {
+			t.Errorf("spoiling %q gave held=%v because of %q", why, v.Held, v.NotHeld)
+		}
+	}
+}
+
+func TestTheWorstWindowShowsAStallThatTheWholeHides(t *testing.T) {
+	v := healthy(func(second int, t *Tally) {
+		if second == 35 {
+			record(t, Pin, 200, time.Second)
+		}
+	}).Judge(1000, judged, true)
+	if !v.Held || v.PinP99 > 6 || v.PinP99Worst < 1000 || v.PinP99s[2] != v.PinP99Worst {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestOnlyAStepThatCannotPassIsHopeless(t *testing.T) {
+	for slow, want := range map[int]bool{450: false, 700: true} {
+		l := Timeline{}
+		record(l.At(10), Pin, slow, time.Second)
+		if got := l.Hopeless(1000, judged); got != want {
+			t.Errorf("with %d slow pins of 50,000 arrivals: %v", slow, got)
+		}
+	}
+}
