@@ -52,6 +52,7 @@ starts it again.`,
 func runUp(ctx context.Context, o local.Options, out io.Writer) error {
 	// A local cluster is small, and somebody is watching it.
 	o.Configure = func(_ int, c *config.Node) {
+		c.Testing.Filler = true // for tidemark bench --cluster
 		c.Collector.MarkRest, c.Collector.ReconcileRest = 10*time.Second, 10*time.Second
 	}
 	cluster, err := local.Start(ctx, o)
