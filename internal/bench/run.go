@@ -22,7 +22,6 @@ type step struct {
 	rate          float64
 	span          score.Span
 	long          bool // and so able to show a capacity
-	cut           bool // given up early
 	before, after gauges
 }
 
@@ -128,7 +127,7 @@ func (r *run) conclude(record *Record, steps []step) {
 	if r.FindCapacity {
 		result.Search = &Search{}
 		for _, s := range steps {
-			v := r.verdict(s)
+			v := r.fleet.judge(s.rate, s.span)
 			result.Steps = append(result.Steps, Step{v.Rate, v.Seconds, s.long, v.Held, v.NotHeld, v.References, v.PinP99, v.AddP99})
 			if s.long && v.Held && s.rate > result.Capacity {
 				result.Capacity, headline = s.rate, s
@@ -141,16 +140,8 @@ func (r *run) conclude(record *Record, steps []step) {
 		}
 	}
 	record.Span = headline.span
-	result.Verdict = r.verdict(headline)
+	result.Verdict = r.fleet.judge(headline.rate, headline.span)
 	result.Catalog, result.Cost = headline.before.catalogUntil(headline.after), r.cost(headline)
-}
-
-func (r *run) verdict(s step) score.Verdict {
-	v := r.fleet.judge(s.rate, s.span)
-	if s.cut && v.Held {
-		v.Held, v.NotHeld = false, []string{"too many slow grants"}
-	}
-	return v
 }
 
 func brief(v score.Verdict) string {

@@ -79,7 +79,7 @@ func (r *run) search() (steps []step) {
 	findCapacity(r.Rate, func(rate float64, long bool) bool {
 		s := r.try(rate, long)
 		steps = append(steps, s)
-		v := r.verdict(s)
+		v := r.fleet.judge(s.rate, s.span)
 		r.say("%.0f/s for %.0f s: %s; %s", rate, v.Seconds, sentence(v), brief(v))
 		if !v.Held {
 			r.rest(s)
@@ -111,8 +111,8 @@ func (r *run) try(rate float64, long bool) step {
 	s := step{rate: rate, span: score.Span{From: from, To: from + length}, long: long}
 	r.fleet.await(from, nil)
 	s.before = r.gauges()
-	if s.cut = r.fleet.await(s.span.To, func() bool { return r.fleet.timeline.Hopeless(rate, s.span) }); s.cut {
-		s.span.To = max(from+1, r.fleet.now())
+	if r.fleet.await(s.span.To, func() bool { return r.fleet.timeline.Hopeless(rate, s.span) }) {
+		s.span.To = min(s.span.To, r.fleet.now()+1)
 		r.fleet.order(worker.Pace{})
 	}
 	s.after = r.gauges()
