@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"encoding/hex"
-	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -67,10 +66,7 @@ func against(t *testing.T, lie func(*worker, *api.PinResponse) error) *worker {
 		answer := honest(f, snapshot)
 		return answer, lie(w, answer)
 	}})
-	node := httptest.NewUnstartedServer(handler)
-	node.Config.Protocols = new(http.Protocols)
-	node.Config.Protocols.SetUnencryptedHTTP2(true)
-	node.Start()
+	node := httptest.NewServer(handler)
 	t.Cleanup(node.Close)
 	var err error
 	if w.client, err = client.New(client.Config{Nodes: []string{node.URL}}); err != nil {
