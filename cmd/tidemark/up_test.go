@@ -65,6 +65,15 @@ func exists(pid int) bool {
 func startUp(t *testing.T, dir string, flags ...string) *upRun {
 	u := &upRun{T: t, path: filepath.Join(dir, clusterfile.Name)}
 	u.cmd = background(t, append([]string{localtest.Binary(t), "up", "--dir", dir}, flags...)...)
+	t.Cleanup(func() {
+		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+		for _, path := range logs {
+			if log, err := os.ReadFile(path); err == nil && (t.Failed() || bytes.Contains(log, []byte("DATA RACE"))) {
+				t.Errorf("the end of %s:\n%s", path, log[max(0, len(log)-8000):])
+				os.Remove(path) // so that an earlier run's cleanup does not repeat it
+			}
+		}
+	})
 	waitUntil(t, "up is ready", func() bool {
 		if !exists(u.cmd.Process.Pid) {
 			t.Fatal("up has ended")
