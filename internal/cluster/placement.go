@@ -89,13 +89,7 @@ func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
 	}
 	// A move for the sake of balance is never urgent, so there is one at a time.
 	if calm && len(changes) == 0 {
-		for _, shard := range sortedKeys(v.Members) {
-			members := v.Members[shard]
-			if spares := v.spares(members, p.load); len(spares) > 0 && p.load[p.busiest(members)] >= p.load[spares[0]]+2 {
-				changes[shard] = Change{Add, members.NextID(), spares[0]}
-				break
-			}
-		}
+		return p.bestMove()
 	}
 	return changes
 }
@@ -125,6 +119,20 @@ func (p planner) busiest(members Members) (busiest string) {
 		}
 	}
 	return busiest
+}
+
+// bestMove begins the move that closes the widest gap between two nodes' loads.
+func (p planner) bestMove() (move map[ids.Shard]Change) {
+	widest := 1
+	for _, shard := range sortedKeys(p.Members) {
+		members := p.Members[shard]
+		if spares := p.spares(members, p.load); len(spares) > 0 {
+			if gap := p.load[p.busiest(members)] - p.load[spares[0]]; gap > widest {
+				widest, move = gap, map[ids.Shard]Change{shard: {Add, members.NextID(), spares[0]}}
+			}
+		}
+	}
+	return move
 }
 
 // repair returns the next step towards the wanted number of working voters.

@@ -1,0 +1,184 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+var asked = time.Unix(100, 0)
+
+// shardOn returns a view of shard 0 with these voters. A node's replica gets
+// its ID from the list, and a node with the zero Replica has an empty disk.
+func shardOn(voters string, replicas map[string]Replica) View {
+	members := Charter(strings.Fields(voters))
+	members.Version = uint64(len(members.Voters))
+	v := View{Nodes: map[string]Node{}, Members: map[ids.Shard]Members{0: members}}
+	for _, url := range members.Voters {
+		v.Nodes[url] = Node{Silent: time.Second}
+	}
+	for url, r := range replicas {
+		if r.ID == 0 {
+			r.ID = members.At(url)
+		}
+		v.Nodes[url] = Node{Report: Report{Hosted: map[ids.Shard]Replica{0: r}}, Asked: asked, Live: true}
+	}
+	return v
+}
+
+func TestMuster(t *testing.T) {
+	old := Replica{State: Waiting, Term: 2, Log: Position{2, 50}, Commit: 9, Version: 3}
+	best := Replica{State: Waiting, Term: 7, Log: Position{3, 10}, Commit: 9, Version: 3}
+	with := func(r Replica, change func(*Replica)) Replica { change(&r); return r }
+	for _, test := range []struct {
+		name  string
+		c     Replica // beside two old ones
+		since time.Time
+		want  string
+	}{
+		{"the later term beats the longer log", best, asked, "{8 {3 10}}"},
+		{"an empty disk counts as an answer", Replica{}, asked, "{3 {2 50}}"},
+		{"a removed replica's log does not count", with(best, func(r *Replica) { r.ID = 104 }), asked, "{8 {2 50}}"},
+		{"nor does a damaged one's", with(best, func(r *Replica) { r.State = Damaged }), asked, "{8 {2 50}}"},
+		{"unless it knows of a loss", with(best, func(r *Replica) { r.State, r.Commit = Damaged, 51 }), asked, "entry 51 was committed"},
+		{"a disk that is being read is no answer", Replica{State: Opening}, asked, "waiting for c"},
+		{"nor is one from before the stop", best, asked.Add(1), "waiting for a and b and c"},
+		{"a promotion in flight adds a voter", with(best, func(r *Replica) { r.Promoting = "d" }), asked, "waiting for d"},
+	} {
+		pass, err := shardOn("a b c", map[string]Replica{"a": old, "b": old, "c": test.c}).Muster(0, test.since)
+		got := fmt.Sprint(pass)
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.HasPrefix(got, test.want) {
+			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
+		}
+	}
+}
+
+func TestOverride(t *testing.T) {
+	o, stalled := shardOn("a b c d e", map[string]Replica{
+		"a": {State: Waiting, Term: 4, Log: Position{3, 10}},
+		"b": {State: Waiting, Log: Position{3, 8}},
+		"c": {State: Damaged, Log: Position{3, 12}, Commit: 11},
+	}).Override(0)
+	if !stalled || o.Survivor != "a" || o.Committed != 11 || Era(o.Term) != 1 || !slices.Equal(o.Drop, []string{"c", "d", "e"}) {
+		t.Errorf("got %+v, %v", o, stalled)
+	}
+}
+
+// A fleet carries out the plans at once, on nodes that are always ready.
+type fleet struct {
+	View
+	shards, replicas int
+}
+
+func (f *fleet) join(url string) {
+	f.Nodes[url] = Node{Live: true, Report: Report{Shards: f.shards, Replicas: f.replicas, Hosted: map[ids.Shard]Replica{}}}
+}
+
+func (f *fleet) set(shard ids.Shard, members Members) {
+	f.Members[shard] = members
+	for url, node := range f.Nodes {
+		delete(node.Hosted, shard)
+		if id := members.At(url); id != 0 && node.Live {
+			node.Hosted[shard] = Replica{ID: id, Ready: true, Version: members.Version}
+		}
+	}
+}
+
+// settle returns how many replicas were added.
+func (f *fleet) settle(t *testing.T) (added int) {
+	for shard, charter, ok := f.NextCharter(); ok; shard, charter, ok = f.NextCharter() {
+		f.set(shard, charter)
+	}
+	for changes := f.Changes(time.Minute); len(changes) > 0; changes = f.Changes(time.Minute) {
+		for shard, c := range changes {
+			next := Members{Version: f.Members[shard].Version + 1, Voters: maps.Clone(f.Members[shard].Voters)}
+			switch c.Action {
+			case Add:
+				next.Learners = map[uint64]string{c.ID: c.URL}
+				added++
+			case Promote:
+				next.Voters[c.ID] = c.URL
+			case Remove:
+				delete(next.Voters, c.ID)
+			}
+			if f.set(shard, next); added > 1000 || len(next.Voters) < f.replicas {
+				t.Fatalf("after %d additions, shard %d has %+v", added, shard, next)
+			}
+		}
+	}
+	f.wantEven(t, "replicas", f.loads())
+	return added
+}
+
+func (f *fleet) wantEven(t *testing.T, what string, load loads) {
+	t.Helper()
+	var counts []int
+	for url, node := range f.Nodes {
+		if node.Live {
+			counts = append(counts, load[url])
+		} else if load[url] > 0 {
+			t.Errorf("the lost node has %d %s", load[url], what)
+		}
+	}
+	if slices.Max(counts)-slices.Min(counts) > 1 {
+		t.Errorf("the %s are uneven: %v", what, load)
+	}
+}
+
+func (f *fleet) seat(leaders map[ids.Shard]string) loads {
+	load := loads{}
+	for shard, members := range f.Members {
+		f.set(shard, members)
+		r := f.Nodes[leaders[shard]].Hosted[shard]
+		r.Leads, r.Term = true, 1
+		f.Nodes[leaders[shard]].Hosted[shard] = r
+		load[leaders[shard]]++
+	}
+	return load
+}
+
+func TestPlacement(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, size := range [][3]int{{1, 4, 1}, {3, 1, 3}, {3, 16, 3}, {5, 4, 3}, {5, 12, 5}, {7, 9, 5}, {12, 12, 3}, {12, 48, 3}, {13, 48, 5}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			f := fleet{View{map[string]Node{}, map[ids.Shard]Members{}}, size[1], size[2]}
+			for i := range size[0] {
+				f.join(fmt.Sprint("node", i))
+			}
+			if added := f.settle(t); added > 0 || len(f.Members) != f.shards {
+				t.Errorf("%d shards were founded, and %d replicas moved at once", len(f.Members), added)
+			}
+
+			elected := map[ids.Shard]string{}
+			for _, shard := range sortedKeys(f.Members) {
+				elected[shard] = f.Members[shard].Voters[1+random.Uint64N(uint64(f.replicas))]
+			}
+			f.seat(elected)
+			balanced := f.Leaders()
+			f.wantEven(t, "leaders", f.seat(balanced))
+			if !maps.Equal(f.Leaders(), balanced) {
+				t.Error("balanced leaders would move again")
+			}
+
+			f.join("new")
+			if added := f.settle(t); added != f.loads()["new"] {
+				t.Errorf("%d replicas moved, to give a new node %d", added, f.loads()["new"])
+			}
+			f.Nodes["node0"] = Node{Silent: time.Second}
+			if changes := f.Changes(time.Minute); len(changes) > 0 {
+				t.Errorf("a short silence leads to %v", changes)
+			}
+			f.Nodes["node0"] = Node{Silent: time.Minute}
+			f.settle(t)
+		})
+	}
+}
