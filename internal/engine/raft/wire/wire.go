@@ -128,8 +128,31 @@ func (t *Transport) receive(in *receiver) error {
 			return err
 		}
 		batch.Requests = t.allowed(batch.Requests)
-		if err := t.deliver(func() error { t.onMessages(batch); return nil }); err != nil {
+		if err := t.deliverMessages(batch); err != nil {
 			return err
+		}
+		if i := slices.IndexFunc(batch.Requests, func(m pb.Message) bool { return m.Type == pb.TimeoutNow }); i >= 0 {
+			batch.Requests = batch.Requests[i : i+1]
+			go t.insist(batch)
+		}
+	}
+}
+
+func (t *Transport) deliverMessages(batch pb.MessageBatch) error {
+	return t.deliver(func() error {
+		t.onMessages(batch)
+		return nil
+	})
+}
+
+// insist repeats a leader's request to take over. Dragonboat ignores it unless
+// every committed entry has been applied, which under load is never so when it
+// first arrives. Once it has worked, the repeats are of an old term.
+func (t *Transport) insist(batch pb.MessageBatch) {
+	for wait := time.Millisecond; wait < 200*time.Millisecond; wait += wait / 2 {
+		time.Sleep(wait)
+		if t.deliverMessages(batch) != nil {
+			return
 		}
 	}
 }
