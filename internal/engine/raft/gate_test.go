@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -200,6 +201,9 @@ func TestForceStart(t *testing.T) {
 	cl.write(0, "later", "v")
 	a.awaitRow("later", "v")
 	a.awaitRow("k", "old")
+	if kept, _ := filepath.Glob(filepath.Join(a.dir, "shard-0", "given-up-*", "rows")); len(kept) != 1 {
+		t.Error("the last copy of the lost write was not kept")
+	}
 }
 
 func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {

@@ -109,7 +109,7 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 // blame decides whether a failure means damage. Opening checks the log, so any
 // failure but that of the rows gets one more try.
 func (k *keeper) blame(err error) {
-	k.log.Error("the replica failed", "error", err)
+	k.log.Error("the replica failed", "error", err.Error())
 	if passing(err) {
 		time.Sleep(5 * tick)
 		return
@@ -132,16 +132,17 @@ func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
 		k.damage = err
 	}
 	if k.damage != nil {
-		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage)
+		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
 	}
 	pass, err := k.awaitPass(ctx, d, since)
 	if err != nil && !k.removed() {
 		return err
 	}
 	if removed := k.removed(); removed || k.damage != nil {
+		last := d.status().Log
 		k.close(d)
 		d = nil
-		if err := k.setAside(); err != nil {
+		if err := k.setAside(last); err != nil {
 			return err
 		}
 		if removed {
@@ -174,12 +175,18 @@ func (k *keeper) close(d *disk) {
 }
 
 // setAside moves the replica's files out of the way. They are kept until the
-// shard has a leader, in case they turn out to be the last copy.
-func (k *keeper) setAside() error {
-	if err := os.RemoveAll(k.dir(asideDir)); err != nil {
+// shard has a leader, in case they turn out to be the last copy. Those that a
+// forced start gave up may well be that, and are left to the operator.
+func (k *keeper) setAside(last cluster.Position) error {
+	aside := k.dir(asideDir)
+	if last.Index > 0 && cluster.Era(last.Term) < k.members().Era {
+		aside = k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index))
+		k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
+	}
+	if err := os.RemoveAll(aside); err != nil {
 		return err
 	}
-	if err := os.Rename(k.replicaDir(k.id), k.dir(asideDir)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(k.replicaDir(k.id), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	k.damage, k.failedAt, k.hasAside = nil, time.Time{}, true

@@ -86,22 +86,20 @@ func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
 
 func TestTheLogIsBounded(t *testing.T) {
 	t.Parallel()
-	c, value := newCluster(t, 1, 1, 1), string(make([]byte, 2<<20))
-	c.tuning.checkpointBytes, c.tuning.keptCheckpoints = 4<<20, 1
+	c, value := newCluster(t, 1, 1, 1), noise(100<<10)
+	c.tuning.checkpointBytes = 200 << 10
 	c.start(c.nodes...)
-	// Tan frees files of 64 MiB.
-	for range 50 {
-		c.write(0, "k", value)
-	}
+	n := c.write(0, "first", "v")
 	c.eventually(func() error {
 		c.write(0, "k", value)
-		if first, _ := filepath.Glob(filepath.Join(c.nodes[0].dir, "*", "*", "tandb", "*", "000002.log")); len(first) > 0 {
-			time.Sleep(time.Second)
-			return fmt.Errorf("%s is still there", first[0])
+		log, err := n.engine.Load().running(0).host.GetLogReader(1)
+		c.must(err)
+		if first, last := log.GetRange(); first < 20 {
+			return fmt.Errorf("the log has the entries from %d to %d", first, last)
 		}
 		return nil
 	})
-	c.stop(c.nodes...)
-	c.start(c.nodes...)
-	c.want(0, "k", value)
+	n.stop()
+	n.start()
+	c.want(0, "first", "v")
 }

@@ -3,6 +3,7 @@ package raft
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/cluster"
@@ -18,6 +19,7 @@ const (
 	resignRetry  = time.Second
 
 	changePatience = time.Second
+	planEvery      = 500 * time.Millisecond
 	digestEvery    = time.Second
 )
 
@@ -25,6 +27,7 @@ const (
 type steward struct {
 	*replica
 	handedOver time.Time
+	planned    time.Time
 	digested   time.Time
 }
 
@@ -40,9 +43,10 @@ func (st *steward) work(view cluster.View) {
 	if st.k.shard == 0 {
 		st.charter(s, view)
 	}
-	if time.Since(s.began) < settle {
+	if time.Since(s.began) < settle || time.Since(st.planned) < planEvery {
 		return
 	}
+	st.planned = time.Now()
 	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
 	switch {
 	case changing && change.URL == self:
@@ -89,7 +93,7 @@ func (st *steward) change(s *shard, version uint64, c cluster.Change) {
 		err = st.host.SyncRequestAddReplica(ctx, st.k.group(), c.ID, c.URL, version)
 		s.order.Unlock()
 	}
-	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", err)
+	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
 }
 
 // charter places the shards that have no members yet. Each charter goes through

@@ -146,12 +146,15 @@ func accept(w http.ResponseWriter, r *http.Request) (*receiver, error) {
 	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
 	in := &receiver{conn: conn}
 	in.reader = bufio.NewReaderSize(in, 64<<10)
-	return in, conn.SetDeadline(time.Now().Add(rebuildPatience))
+	return in, nil
 }
 
 // Read acknowledges bytes and not frames, so that a large frame on a slow link
 // does not look like a stall.
 func (in *receiver) Read(p []byte) (int, error) {
+	if err := in.conn.SetReadDeadline(time.Now().Add(receivePatience)); err != nil {
+		return 0, err
+	}
 	n, err := in.conn.Read(p)
 	if err == nil && time.Since(in.acked) >= ackEvery {
 		err = in.ack(receiving)
@@ -161,7 +164,7 @@ func (in *receiver) Read(p []byte) (int, error) {
 
 func (in *receiver) ack(b byte) error {
 	in.acked = time.Now()
-	if err := in.conn.SetDeadline(in.acked.Add(rebuildPatience)); err != nil {
+	if err := in.conn.SetWriteDeadline(in.acked.Add(receivePatience)); err != nil {
 		return err
 	}
 	_, err := in.conn.Write([]byte{b})

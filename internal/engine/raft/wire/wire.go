@@ -24,7 +24,8 @@ import (
 const (
 	dialPatience    = 2 * time.Second
 	messagePatience = 2 * time.Second
-	rebuildPatience = 20 * time.Second
+	receivePatience = 5 * time.Second
+	rebuildPatience = 20 * time.Second // the receiver is silent while it syncs the rows
 	redialAfter     = 50 * time.Millisecond
 )
 
@@ -102,15 +103,13 @@ func (t *Transport) allowed(messages []pb.Message) []pb.Message {
 // ServeHTTP takes a connection from a peer's Transport.
 func (t *Transport) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in, err := accept(w, r)
-	if in == nil {
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	defer in.conn.Close()
 	defer context.AfterFunc(t.ctx, func() { in.conn.Close() })()
-	if err == nil {
-		err = t.opts.Fuse.Do(func() error { return t.receive(in) })
-	}
+	err = t.opts.Fuse.Do(func() error { return t.receive(in) })
 	t.opts.Log.Debug("connection ended", "error", err)
 }
 

@@ -31,7 +31,6 @@ func TestAStalledConnectionIsRedialled(t *testing.T) {
 		} else if in, err := accept(w, r); err == nil {
 			// The first connection takes every byte, and delivers none.
 			defer in.conn.Close()
-			_ = in.conn.SetDeadline(time.Time{})
 			_, _ = io.Copy(io.Discard, in.conn)
 		}
 	}))
