@@ -27,6 +27,8 @@ Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed
 
 The first tests of rules 1 and 2 could not fail. With either rule switched off they still passed, because rule 3 rescued the call. They now read from the error which rule made the cut, and each fails without its rule.
 
+On three real nodes (`TestJobGoesOnWithoutAnyOneNode`, six workers, a busy machine), no call failed. Every shard had finished seven more rounds of the job 1.0 to 1.5 s after a node was killed, and 1.7 s after one was frozen; with no fault that took 0.8 s.
+
 Backoff starts at 10 ms and grows by half, with jitter, up to 2 s. After `unavailable` the next try goes to another node. After `overloaded` it goes to the same leader, since a relay would only add work.
 
 ## HTTP/1.1, not HTTP/2

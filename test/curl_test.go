@@ -24,6 +24,7 @@ import (
 func up(t *testing.T, dir string, flags ...string) (file clusterfile.File, stop func()) {
 	cmd := exec.Command(localtest.Binary(t), append([]string{"up", "--dir", dir}, flags...)...)
 	cmd.Stderr = t.Output()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // even a test that is killed leaves no cluster
 	check(t, cmd.Start())
 	stop = func() {
 		if cmd.ProcessState != nil {
