@@ -27,7 +27,8 @@ const (
 	// in this namespace. So any machine that reaches the cluster can join in.
 	manifestNamespace = "bench-manifest"
 
-	treesAtOnce     = 128
+	callsAtOnce     = 128
+	treesAtOnce     = 48
 	batchesPerShard = 3
 )
 
@@ -116,7 +117,7 @@ func (t *target) loadFiller(ctx context.Context, f *forest.Forest) error {
 // loader returns one of the holders that load. A root goes to its holder's home
 // shard, so one holder would not do.
 func (t *target) loader(ctx context.Context, i int) (*client.Host, error) {
-	return t.client.Register(ctx, "bench-loader-"+strconv.Itoa(i%treesAtOnce), t.host.ID())
+	return t.client.Register(ctx, "bench-loader-"+strconv.Itoa(i%callsAtOnce), t.host.ID())
 }
 
 // loadTree grows one tree of the working set, as a host would.
@@ -210,7 +211,7 @@ func (t *target) findFrontier(ctx context.Context, f *forest.Forest) (frontier i
 	order := f.Order()
 	block := sort.Search((f.Snapshots()+frontierBlock-1)/frontierBlock, func(block int) bool {
 		first := block * frontierBlock
-		err := worker.Each(ctx, min(frontierBlock, f.Snapshots()-first), treesAtOnce, func(ctx context.Context, i int) error {
+		err := worker.Each(ctx, min(frontierBlock, f.Snapshots()-first), callsAtOnce, func(ctx context.Context, i int) error {
 			_, _, err := t.client.Snapshot(ctx, f.ID(order.At(first+i)).String())
 			return err
 		})

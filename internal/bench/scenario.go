@@ -39,7 +39,7 @@ func Purge(layers int) Scenario {
 		g, err := t.plant(ctx, max(1, layers/meanDepth), meanDepth)
 		return func(ctx context.Context) (any, error) {
 			began := time.Now()
-			err := worker.Each(ctx, len(g.chains), treesAtOnce, g.delete)
+			err := worker.Each(ctx, len(g.chains), callsAtOnce, g.delete)
 			if err == nil {
 				err = inLanes(len(g.chains), chainsAtOnce, func(i int) error { return g.awaitRoot(ctx, i) })
 			}
@@ -77,7 +77,7 @@ func Deep(chains int) Scenario {
 func Stampede(pins int) Scenario {
 	return func(ctx context.Context, t *target) (event, error) {
 		hosts := make([]*client.Host, min(pins, t.Workload.Holders))
-		err := worker.Each(ctx, len(hosts), treesAtOnce, func(ctx context.Context, i int) (err error) {
+		err := worker.Each(ctx, len(hosts), callsAtOnce, func(ctx context.Context, i int) (err error) {
 			hosts[i], err = t.client.Register(ctx, fmt.Sprint("bench-stampede-", i), t.host.ID())
 			return err
 		})

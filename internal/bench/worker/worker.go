@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,8 +58,9 @@ type Report struct {
 
 const (
 	reportEvery = 200 * time.Millisecond
-	// maxInFlight bounds a worker's memory. Arrivals beyond it are misses.
-	maxInFlight = 16_000
+	// maxGoroutines bounds a worker's memory. Arrivals beyond it are misses. It
+	// covers releases too, and the requests that the SDK settles after a timeout.
+	maxGoroutines = 50_000
 	// setupCalls is how many calls it makes at once before and after the run.
 	setupCalls = 64
 )
@@ -74,7 +76,6 @@ type worker struct {
 	snapshots *population
 	log       log
 	pace      atomic.Pointer[Pace]
-	inFlight  atomic.Int64
 	watching  sync.WaitGroup
 
 	mu        sync.Mutex
@@ -229,14 +230,12 @@ func (w *worker) arrive(intended time.Time) {
 	if chance(w.Workload.PinShare) {
 		do, timer = w.restore, score.Pin
 	}
-	if w.inFlight.Load() >= maxInFlight {
+	if runtime.NumGoroutine() >= maxGoroutines {
 		w.answered(intended, timer, "an arrival", errShed)
 		w.log.count(intended, score.Requests, score.Settled)
 		return
 	}
-	w.inFlight.Add(1)
 	go func() {
-		defer w.inFlight.Add(-1)
 		w.log.time(intended, score.Lateness, time.Since(intended))
 		ctx, cancel := context.WithDeadline(w.ctx, intended.Add(Timeout))
 		defer cancel()

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/bench/worker"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// small is the standard workload, shrunk until all of it happens within seconds.
+func small(t *testing.T) Options {
+	w := worker.Standard()
+	w.Holders, w.Holds = 6, 40
+	w.HoldFor = worker.Range{Min: 100 * time.Millisecond, Max: 500 * time.Millisecond}
+	w.LiveFor = worker.Range{Min: 200 * time.Millisecond, Max: time.Second}
+	w.ReplayAfter = time.Second
+	return Options{
+		Local: local.Options{Binary: localtest.Binary(t)}, Layers: 15_000, WorkingSet: 100,
+		Workload: w, Workers: 2, Rate: 80, Warmup: time.Second, Duration: 6 * time.Second,
+		Part: 1, Parts: 1, Progress: t.Output(),
+	}
+}
+
+// given returns options for a cluster that has been loaded.
+func given(t *testing.T) (Options, *local.Cluster) {
+	cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
+	o := small(t)
+	o.ClusterFile = cluster.Path()
+	if err := Load(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
+	return o, cluster
+}
+
+func mustRun(t *testing.T, o Options) *Record {
+	t.Helper()
+	record, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record.Result.Print(t.Output())
+	return record
+}
+
+func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
+	o := small(t)
+	o.Local.Stores, o.Local.Shards, o.Scenario = 2, 2, Deep(1)
+	r := mustRun(t, o).Result
+	if r.Violations > 0 || r.NeverReclaimed > 0 || r.Scenario == nil {
+		t.Errorf("got %+v", r)
+	}
+	for name, figure := range map[string]float64{
+		"references": r.References, "adds": r.AddP99, "publishes": r.PublishP99, "deletes": r.Deletes,
+		"reclamations": float64(r.ReclaimSamples), "chains read": r.ReadShare, "rows": float64(r.RowsEnd),
+	} {
+		if figure <= 0 {
+			t.Errorf("it saw no %s", name)
+		}
+	}
+}
+
+func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
+	t.Parallel()
+	o, _ := given(t)
+	o.Duration = 2 * time.Second
+	for _, o.Scenario = range []Scenario{Purge(60), Stampede(50)} {
+		mustRun(t, o) // deletes snapshots that later runs must avoid
+	}
+
+	o.Scenario, o.Parts, o.StartAt = nil, 2, time.Now().Add(20*time.Second)
+	paths := []string{filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")}
+	requests := make([]int64, len(paths))
+	var parts sync.WaitGroup
+	for i, path := range paths {
+		part := o
+		part.Part, part.Workers = i+1, i+1
+		parts.Go(func() {
+			record, err := Run(t.Context(), part)
+			if err == nil {
+				requests[i], err = record.Result.Requests, record.Save(path)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	parts.Wait()
+	merged, err := Merge(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := merged.Result; r.Violations > 0 || r.Requests != requests[0]+requests[1] || r.Workers != 3 {
+		t.Errorf("parts with %v requests gave %+v", requests, r)
+	}
+	for _, wrong := range [][]string{paths[:1], {paths[0], paths[0]}} {
+		if _, err := Merge(wrong); err == nil {
+			t.Errorf("%v were merged", wrong)
+		}
+	}
+}
+
+func TestLostBytesAndAStuckCollectorAreSeen(t *testing.T) {
+	t.Parallel()
+	o, cluster := given(t)
+	saboteur, err := openTarget(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer saboteur.close()
+	if _, err := saboteur.pauseCollector(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f, _, err := saboteur.catalog(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = filepath.WalkDir(cluster.Stores()[0].Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == f.Root.ID.String() {
+			return os.Remove(path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	o.Workload.GiveUpAfter, o.Workload.Holds = time.Second, 600 // of which 12 are read
+	r := mustRun(t, o).Result
+	why := strings.Join(r.NotHeld, ", ")
+	if r.Violations == 0 || r.NeverReclaimed == 0 || !strings.Contains(why, "reclaim p99") || !strings.Contains(why, "backlog") {
+		t.Errorf("%d violations, %d never reclaimed, not held because of: %s", r.Violations, r.NeverReclaimed, why)
+	}
+}
