@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build demo torture test lint model simulate fuzz power-cut generate system-packages clean help
+.PHONY: build demo torture test lint model simulate mutants fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -18,7 +18,8 @@ demo: build ## Start a cluster, run the main job where one can watch it, and cle
 	go run ./examples/demo
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1.
-test: system-packages lint model ## Run the linters, the models, and all tests with the race detector
+test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, and all tests with the race detector
+	go test ./internal/sim -run Schedules -schedules 5000
 	go test -race -count=1 -timeout 30m ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
@@ -53,6 +54,9 @@ torture: $(addprefix torture-,1 2 3 4 5 6) ## Break clusters under load for an h
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
+
+mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
+	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
 	cd api && ../.tools/buf generate

@@ -53,7 +53,10 @@ func (b *bucket) put(l *layer, intact bool) {
 		o.Size, o.intact = l.spec.Size, intact
 		b.objects.Set(o)
 		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
-		b.w.reachIf(l.deleteConfirmed, putAfterDelete)
+		if w := b.w; l.deleteConfirmed && w.reach(putAfterDelete) {
+			// An adopted stray's row is unusual and short-lived, so look at it.
+			w.client(w.upTo(min(2*w.pace, maxLate)), func() { w.once(w.check(l.id.Shard)) })
+		}
 	}
 }
 

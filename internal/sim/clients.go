@@ -33,9 +33,10 @@ var actions = []action{
 	{"retry", 6, (*world).retry},
 	{"impostor", 1, (*world).impostor},
 	{"forge", 1, (*world).forge},
-	{"register", 1, func(w *world) { w.try(w.register()) }},
+	{"register", 1, (*world).registerNew},
+	{"restart", 1, func(w *world) { w.try(w.register(w.anyHolder())) }},
 	{"fence", 1, (*world).fenceOne},
-	{"pause", 1, func(w *world) { w.try(w.setPaused(w.anyShard().id, w.chance(0.4))) }},
+	{"pause", 1, func(w *world) { w.try(oneOf(w, w.pauseCollector, w.resumeCollector)(w.anyShard().id)) }},
 	{"check", 1, func(w *world) { w.once(w.check(w.anyShard().id)) }},
 	{"failover", 2, (*world).failover},
 	{"clock", 2, func(w *world) { w.anyShard().skew = oneOf(w, 0, w.skew(w.mix.NodesAhead)) }},
@@ -62,7 +63,7 @@ func (w *world) found() {
 		}
 	}
 	for range w.mix.Hosts {
-		w.try(w.register())
+		w.registerNew()
 	}
 	if w.mix.Template {
 		w.makeTemplate()
@@ -117,7 +118,7 @@ func (w *world) client(after time.Duration, run func()) {
 
 // join adds a shard, often in a race with a fence.
 func (w *world) join() {
-	if w.addShard(); w.chance(0.5) {
+	if w.addShard(); w.chance(0.7) {
 		w.sleep(w.upTo(10 * maxHop))
 		w.fenceOne()
 	}
@@ -266,11 +267,17 @@ func (w *world) forge() {
 // fenceOne has the host come back as a new holder, and its old self try again.
 func (w *world) fenceOne() {
 	h := oneOf(w, w.oracle.holders...)
-	w.client(0, func() { w.try(w.register()) })
+	w.client(0, w.registerNew)
 	w.try(w.fence(h))
-	w.sleep(w.delay())
-	if l := lately(w, w.oracle.layers); l != nil {
-		w.grant(request{verb: add, layer: l, holder: h, specs: w.specs(1)})
+	for _, wait := range []time.Duration{w.hop(), w.upTo(w.mix.Span / 2)} {
+		w.sleep(wait)
+		newest := w.shards[len(w.shards)-1].id
+		for _, l := range slices.Backward(w.oracle.layers) {
+			if l.guards > 0 && (l.id.Shard == newest || w.chance(0.1)) {
+				w.grant(request{verb: add, layer: l, holder: h, specs: w.specs(1)})
+				break
+			}
+		}
 	}
 }
 

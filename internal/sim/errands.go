@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// operatorsPause is the only reason for a pause that is not a false alarm.
+// operatorsPause is the only reason for a pause that is not an alarm.
 const operatorsPause = "paused by an operator"
 
 // An errand is a client's call. Its serve runs on the node, and shows the
@@ -45,8 +45,9 @@ func (w *world) expect(call string, err error) bool {
 	return err == nil
 }
 
-func (w *world) register() errand {
-	h := &holder{host: fmt.Sprint("host", w.rand.Uint32())}
+func (w *world) registerNew() { w.try(w.register(&holder{host: fmt.Sprint("host", w.rand.Uint32())})) }
+
+func (w *world) register(h *holder) errand {
 	return errand{0, saying("RegisterHost %s", h.host), func(n *node, _ moment) error {
 		reply, err := n.RegisterHost(context.Background(), &api.RegisterHostRequest{Host: h.host, BootId: "boot"})
 		switch {
@@ -137,12 +138,23 @@ func (w *world) getSnapshot(r *ref) errand {
 	}}
 }
 
-func (w *world) setPaused(shard ids.Shard, paused bool) errand {
-	return errand{shard, saying("paused = %v", paused), func(n *node, _ moment) (err error) {
-		if paused {
-			_, err = n.PauseCollector(context.Background(), &api.PauseCollectorRequest{Reason: operatorsPause})
-		} else {
-			_, err = n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{})
+func (w *world) pauseCollector(shard ids.Shard) errand {
+	return errand{shard, saying("PauseCollector"), func(n *node, asked moment) error {
+		_, err := n.PauseCollector(context.Background(), &api.PauseCollectorRequest{Reason: operatorsPause})
+		if b := &w.oracle.brakes[shard]; err == nil && b.resuming == 0 && b.resumed < asked {
+			w.note(&b.since)
+		}
+		return err
+	}}
+}
+
+func (w *world) resumeCollector(shard ids.Shard) errand {
+	return errand{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
+		b := &w.oracle.brakes[shard]
+		b.resuming, b.since = b.resuming+1, 0
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{})
+		if err == nil {
+			b.resuming, b.resumed = b.resuming-1, moment(w.step)
 		}
 		return err
 	}}
@@ -153,7 +165,7 @@ func (w *world) check(shard ids.Shard) errand {
 	return errand{shard, saying("Check"), func(n *node, _ moment) error {
 		report, err := n.collector.Check(context.Background())
 		if report.GetProblemCount() > 0 {
-			w.failf("false alarm: Check found %q", report.Problems)
+			w.failf("alarm raised: Check found %q", report.Problems)
 		}
 		return err
 	}}

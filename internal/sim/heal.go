@@ -85,7 +85,7 @@ func (w *world) heal() {
 	for _, c := range w.shards {
 		c.skew = 0
 	}
-	w.onEachShard(func(shard ids.Shard) errand { return w.setPaused(shard, false) })
+	w.onEachShard(w.resumeCollector)
 
 	var doubts []errand
 	for _, r := range w.oracle.requests {
@@ -159,6 +159,31 @@ func (w *world) listSnapshots(shard ids.Shard) errand {
 		}
 		return err
 	}}
+}
+
+// finish chooses the last part of a schedule.
+func (w *world) finish() {
+	switch l := lately(w, w.oracle.layers); {
+	case w.chance(0.1) && l != nil && l.guards > 0 && l.sealed != 0:
+		w.rob(l)
+	case w.chance(0.03) && w.mix.Window >= 10*time.Second: // a shorter one drowns in the delays
+		w.catchUp()
+	default:
+		w.empty()
+	}
+}
+
+// rob removes a protected object, which its shard must notice by itself.
+func (w *world) rob(l *layer) {
+	w.logf("an intruder removes %s", l.name)
+	w.oracle.robbed = l
+	w.bucket.objects.Delete(objectOf(l.id))
+	w.eventually(func() string {
+		if !w.oracle.alarmed {
+			return "no alarm: " + l.name + " has lost its object"
+		}
+		return ""
+	})
 }
 
 // empty drops every reference. Once the horizon has passed, nothing may be

@@ -18,9 +18,7 @@ type mix struct {
 	Sizes                  collector.Sizes
 	FullMarkOnly           bool
 
-	// Any wall clock may be behind. The horizon's catch-up assumes that those
-	// of nodes and clients are not ahead together.
-	NodesAhead, ClientsAhead bool
+	NodesAhead, ClientsAhead bool // any wall clock may be behind
 
 	Faults  faults
 	Weights map[string]int // of the actions
@@ -39,6 +37,8 @@ type faults struct {
 }
 
 const (
+	maxShards = 4
+
 	maxHop  = 100 * time.Millisecond
 	maxSlow = 5 * time.Second
 	maxLate = 90 * time.Second
@@ -56,7 +56,7 @@ func (w *world) drawMix() mix {
 		InFlight:     oneOf(w, 1, 2, 4),
 		Sizes:        collector.Sizes{Batch: oneOf(w, 1, 2, 3, 128), Page: oneOf(w, 2, 5, 16, 2048)},
 		FullMarkOnly: w.chance(0.2),
-		NodesAhead:   w.chance(0.5), ClientsAhead: w.chance(0.3),
+		NodesAhead:   w.chance(0.5), ClientsAhead: w.chance(0.5),
 		Faults: faults{
 			Slow: rate(0.1), Late: rate(0.04), Lose: rate(0.2), Repeat: rate(0.3), Impatient: rate(0.1),
 			LateBetweenShards: rate(0.3), StaleRoute: rate(0.5), CommitFails: rate(0.05), ReadFails: rate(0.01), ReadWaits: rate(0.2),
@@ -71,6 +71,8 @@ func (w *world) drawMix() mix {
 	m.Weights["checkpoint"]++
 	if w.chance(0.25) {
 		m.favourLinks(w)
+	} else if w.chance(0.08) {
+		m.favourClocks(w)
 	}
 	return m
 }
@@ -82,6 +84,15 @@ func (m *mix) favourLinks(w *world) {
 	m.Span, m.Pace, m.Window = time.Minute, 4*time.Second, oneOf[time.Duration](w, 10, 30, 3600)*time.Second
 	m.Faults.LateBetweenShards = oneOf(w, 0.1, 0.3, 0.5)
 	m.Weights["fork"], m.Weights["purge"] = 50, oneOf(w, 5, 20)
+}
+
+// favourClocks tempts the horizon: the node and some clients are ahead, while
+// enough right tokens get through to contradict them.
+func (m *mix) favourClocks(w *world) {
+	m.Shards, m.Joins, m.Template, m.Actions = 1, false, false, 60
+	m.Span, m.Pace, m.Window = 30*time.Second, time.Second, oneOf[time.Duration](w, 10, 3600)*time.Second
+	m.NodesAhead, m.ClientsAhead, m.Faults = true, true, faults{WildToken: 0.3}
+	m.Weights["checkpoint"], m.Weights["clock"] = 50, 15
 }
 
 func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }

@@ -36,6 +36,9 @@ type node struct {
 	replica replica
 	order   *arbiter.Order
 
+	// witnessed is when it last accepted a token that was not ahead, or began.
+	witnessed time.Duration
+
 	serving, stopped bool
 	cutDue           bool
 	flying           []*arbiter.Group
@@ -71,6 +74,7 @@ func (w *world) elect(c *cluster, after time.Duration) {
 
 func (n *node) start() (err error) {
 	w, id, ctx := n.w, n.cluster.id, context.Background()
+	n.witnessed = w.now
 	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly}
 	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
 		return err
@@ -127,12 +131,13 @@ func (n *node) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.Tx
 
 func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
 	var paused string
+	n.w.oracle.deciding(n)
 	n.order.Decide(func(tx *catalog.Tx) {
 		decide(tx)
 		paused = tx.State.Paused
 	}, func(err error) {
 		if err == nil && paused != "" && paused != operatorsPause {
-			n.w.failf("false alarm: %s is paused with %q", n.name, paused)
+			n.w.oracle.alarm(n.cluster.id, paused)
 		}
 		done(err)
 	})

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"strings"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -17,6 +19,12 @@ type oracle struct {
 	refs     []*ref
 	refNames map[string]bool
 	requests []*request
+	brakes   [maxShards]brake
+	robbed   *layer // an intruder has removed its object
+	alarmed  bool
+
+	sawFuture bool // a token has arrived before its time
+	misled    bool // see deciding
 }
 
 // A moment is a step of the schedule, or 0 for never.
@@ -37,6 +45,13 @@ type holder struct {
 	fenced     moment // FenceHost replied
 }
 
+// A brake is what an operator knows of a shard's pause.
+type brake struct {
+	resuming int    // calls to resume that may yet take effect
+	resumed  moment // when the last of the others was answered
+	since    moment // from when it has certainly been paused
+}
+
 type layer struct {
 	id       ids.Layer
 	name     string
@@ -46,6 +61,7 @@ type layer struct {
 	depth    int
 
 	guards          int    // references in force, here or below
+	dropped         moment // when it last lost one
 	doom            string // how it is known to be condemned
 	doomed, sealed  moment
 	deleteConfirmed bool
@@ -94,7 +110,7 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 
 func (o *oracle) endAsked(r *ref) {
 	for l := r.layer; l != nil && !r.endAsked; l = l.parent {
-		l.guards--
+		l.guards, l.dropped = l.guards-1, moment(o.w.step)
 	}
 	r.endAsked = true
 }
@@ -113,6 +129,9 @@ func (o *oracle) fenceAsked(h *holder) {
 func (o *oracle) condemned(l *layer, how string) {
 	if l.guards > 0 {
 		o.w.failf("protected layer condemned: %s is held or published, but %s", l.name, how)
+	}
+	if o.brakes[l.id.Shard].since.before(l.dropped) {
+		o.w.failf("collected while paused: %s was protected after the pause began, but %s", l.name, how)
 	}
 	if l.doomed == 0 {
 		l.doom = how
@@ -167,6 +186,14 @@ func (o *oracle) uploadAborted(id ids.Layer) {
 	if l := o.byID[id]; !o.w.bucket.intact(id) { // so it cannot be sealed
 		o.condemned(l, "its upload was aborted")
 	}
+}
+
+// alarm takes a shard's alarm, which only an intruder may set off.
+func (o *oracle) alarm(shard ids.Shard, why string) {
+	if l := o.robbed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
+		o.w.failf("alarm raised: shard %d is paused with %q", shard, why)
+	}
+	o.alarmed = o.w.reach(lossNoticed)
 }
 
 // described checks a layer in a reply to a call that arrived at asked.

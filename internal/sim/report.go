@@ -30,6 +30,8 @@ const (
 	keyStuck
 	listingCutShort
 	uploadAborted
+	lossNoticed
+	horizonCaughtUp
 	replayedAfterEnd
 	replayedBelowHorizon
 	expiredAfterGrant
@@ -63,6 +65,8 @@ var pathNames = [pathCount]string{
 	keyStuck:             "one key kept failing",
 	listingCutShort:      "a listing was cut short",
 	uploadAborted:        "an upload was aborted",
+	lossNoticed:          "a lost object raised the alarm",
+	horizonCaughtUp:      "a horizon made up for downtime",
 	replayedAfterEnd:     "a retry was told released or deleted",
 	replayedBelowHorizon: "a retry older than the window found its grant",
 	expiredAfterGrant:    "a granted token expired",

@@ -9,8 +9,8 @@
 //
 // A schedule has three parts. Clients work under faults (clients.go), while
 // the oracle judges each reply and each DELETE (oracle.go). Then the faults
-// end, and the garbage must go. Then everything is dropped, and nothing may be
-// left (heal.go).
+// end, and the garbage must go. Then, as a rule, everything is dropped, and
+// nothing may be left (heal.go).
 package sim
 
 import (
@@ -67,7 +67,7 @@ func run(seed uint64, tracing bool) Result {
 		w.found()
 		w.work()
 		w.heal()
-		w.empty()
+		w.finish()
 	})
 	result := Result{Violation: w.violation, Steps: w.step, Reached: w.reached}
 	if tracing {

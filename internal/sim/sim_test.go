@@ -11,13 +11,26 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 2000, "how many seeds to run")
+	schedules = flag.Uint64("schedules", defaultSchedules(), "how many seeds to run")
 	firstSeed = flag.Uint64("from", 1, "the first of those seeds")
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print all of its trace")
 )
 
-// traceTail is how much of its trace a failure prints, unless -seed is given.
-const traceTail = 60
+const (
+	// enough is how many schedules must reach every rare path between them.
+	enough = 2000
+	// traceTail is how much of its trace a failure prints, unless -seed is given.
+	traceTail = 60
+)
+
+// defaultSchedules is small under the race detector, which slows a schedule
+// tenfold and has only one thread to watch. `make test` runs more without it.
+func defaultSchedules() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return enough / 10
+	}
+	return enough
+}
 
 func TestSchedules(t *testing.T) {
 	if *onlySeed != 0 {
@@ -38,7 +51,7 @@ func TestSchedules(t *testing.T) {
 			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"))
 	}
 	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, total.Reached)
-	if missed := total.Reached.Missed(); len(missed) > 0 {
+	if missed := total.Reached.Missed(); len(missed) > 0 && *schedules >= enough {
 		t.Errorf("no schedule reached: %q", missed)
 	}
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -29,6 +28,7 @@ type request struct {
 	specs    []*api.LayerSpec
 	impostor bool // the token is that of another request, already decided
 
+	copies   int    // that have arrived
 	arrived  moment // its first copy
 	sealable bool   // at that moment
 	outcome  string // the name of what it made, or the reason that it did not
@@ -67,9 +67,15 @@ func (r *request) errand(w *world) errand {
 		if r.arrived == 0 {
 			r.arrived, r.sealable = asked, w.oracle.uploaded(r.layer)
 		}
+		r.copies++
+		began, honest := w.now, w.oracle.age(r) >= 0
+		w.oracle.sawFuture = w.oracle.sawFuture || !honest
 		err := r.serve(n, asked)
 		if reason := reasonOf(err); err != nil && !reason.Retryable() {
 			w.oracle.refused(r, reason, asked)
+		}
+		if honest && r.copies == 1 && r.outcome != "" && !r.impostor {
+			n.witnessed = max(n.witnessed, began)
 		}
 		return err
 	}}
@@ -181,10 +187,6 @@ func (o *oracle) added(r *request, reply *api.AddLayersResponse, asked moment) {
 	o.made(r, top, r.holder, !reply.Hold.Released, asked)
 }
 
-func (o *oracle) age(r *request) time.Duration {
-	return dawn.Add(o.w.now).Sub(time.UnixMilli(r.token.UnixMilli()))
-}
-
 // refused requires a cause for each refusal.
 func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	w, rightly := o.w, false
@@ -218,18 +220,3 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 		o.condemned(r.layer, "a request got "+string(reason))
 	}
 }
-
-func (o *oracle) tokenExpired(r *request) {
-	w := o.w
-	w.note(&r.expired)
-	w.reachIf(r.made != nil, expiredAfterGrant)
-	switch {
-	case r.made != nil && !r.made.endAsked:
-		w.failf("one token, two results: %v got token_expired while %s stands", r, r.made.name)
-	case o.age(r) < w.mix.Window-clockGrain && !(w.mix.NodesAhead && w.mix.ClientsAhead):
-		w.failf("young token expired: %v is %v old", r, o.age(r))
-	}
-}
-
-// clockGrain allows for times that are rounded to milliseconds.
-const clockGrain = 5 * time.Millisecond
