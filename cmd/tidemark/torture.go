@@ -63,6 +63,8 @@ The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 	flags.IntVar(&o.Replicas, "replicas", o.Replicas, "replicas of each shard: 3 or 5")
 	flags.IntVar(&o.Spares, "spares", o.Spares, "how many more nodes join during the run")
 	flags.IntVar(&o.Shards, "shards", o.Shards, "how many shards")
+	flags.IntVar(&o.MoreShards, "more-shards", o.MoreShards, "how many shards are added during the run")
+	flags.IntVar(&o.Stores, "stores", o.Stores, "how many object stores")
 	flags.StringSliceVar(&o.Kinds, "faults", nil, "only these kinds of fault, to narrow a failure down")
 	flags.DurationVar(&o.Gap, "gap", o.Gap, "the mean time between two faults")
 	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long a healed cluster may take to serve, and to reclaim")

@@ -112,7 +112,8 @@ func (o Options) command() string {
 	if o.Given != nil {
 		return line + " --cluster FILE"
 	}
-	line += fmt.Sprintf(" --nodes %d --replicas %d --spares %d --shards %d --gap %v", o.Nodes, o.Replicas, o.Spares, o.Shards, o.Gap)
+	line += fmt.Sprintf(" --nodes %d --replicas %d --spares %d --shards %d --more-shards %d --stores %d --gap %v",
+		o.Nodes, o.Replicas, o.Spares, o.Shards, o.MoreShards, o.Stores, o.Gap)
 	if o.FullMarkOnly {
 		line += " --full-mark-only"
 	}

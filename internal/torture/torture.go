@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +39,7 @@ const (
 // Options describe a run.
 type Options struct {
 	faults.Options
-	// Dir gets the record, the report and the local cluster. It must not exist yet.
+	// Dir gets the record, the report and the local cluster. Each run needs its own.
 	Dir      string
 	Duration time.Duration
 	// Rate is the sessions that start each second. A session makes about ten calls.
@@ -51,9 +52,9 @@ type Options struct {
 	Given *clusterfile.File
 
 	// Binary is the program that a local cluster runs. It defaults to this one.
-	Binary        string
-	Nodes, Shards int
-	FullMarkOnly  bool
+	Binary                string
+	Nodes, Shards, Stores int
+	FullMarkOnly          bool
 }
 
 // Defaults returns the options of an ordinary run, without a seed or a directory.
@@ -65,6 +66,7 @@ func Defaults() Options {
 		TokenWindow: 30 * time.Second,
 		Nodes:       3,
 		Shards:      4,
+		Stores:      1,
 	}
 }
 
@@ -98,7 +100,7 @@ func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 }
 
 func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err error) {
-	if err := errors.Join(os.MkdirAll(filepath.Dir(o.Dir), 0o755), os.Mkdir(o.Dir, 0o755)); err != nil {
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
 		return checker.Verdict{}, err
 	}
 	r := &run{Options: o}
@@ -120,7 +122,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	if file == nil {
 		r.network = proxy.New(r.Seed, r.record)
 		r.cluster, err = local.Start(ctx, local.Options{Binary: r.Binary, Dir: filepath.Join(r.Dir, clusterName),
-			Nodes: r.Nodes, Shards: r.Shards, Configure: r.configure, Front: r.front})
+			Nodes: r.Nodes, Shards: r.Shards, Stores: r.Stores, Configure: r.configure, Front: r.front})
 		if err != nil {
 			return err
 		}
@@ -147,7 +149,8 @@ func (r *run) configure(_ int, c *config.Node) {
 }
 
 func (r *run) front(name, address string) (string, error) {
-	if name == "store1" {
+	if strings.HasPrefix(name, "store") {
+		// Local stores share their keys.
 		return r.network.FrontStore(name, address, func() config.Store { return r.cluster.Buckets()[0] })
 	}
 	return r.network.FrontNode(name, address)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -191,18 +190,25 @@ func TestFailoverDuringMarkAndSweep(t *testing.T) {
 	})
 }
 
+// leaderOf returns the node that some node takes for a shard's leader, or nil.
+func leaderOf(ctx context.Context, r *run, shard ids.Shard) *local.Process {
+	topology, err := r.users.Topology(ctx)
+	for _, p := range r.cluster.Nodes() {
+		if err == nil && p.URL == topology.Leaders[shard] {
+			return p
+		}
+	}
+	return nil
+}
+
 // failOver kills the leader of shard 0 when its collector is in a state, and
 // starts it again once another node serves.
 func failOver(ctx context.Context, r *run, state string, reached func(*api.GetCollectorResponse) bool) error {
 	var leader *local.Process
 	err := await(ctx, state, func() bool {
-		topology, err := r.users.Topology(ctx)
-		i := slices.IndexFunc(r.cluster.Nodes(), func(p *local.Process) bool { return err == nil && p.URL == topology.Leaders[0] })
+		leader = leaderOf(ctx, r, 0)
 		status, err := r.users.Admin().GetCollector(ctx, &api.GetCollectorRequest{})
-		if i >= 0 && err == nil && reached(status) {
-			leader = r.cluster.Nodes()[i]
-		}
-		return leader != nil
+		return leader != nil && err == nil && reached(status)
 	})
 	if err == nil && !r.injector.FailOver(ctx, leader.Name) {
 		err = fmt.Errorf("the cluster did not recover from the loss of %s while %s", leader.Name, state)

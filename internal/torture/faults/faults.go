@@ -30,6 +30,9 @@ type kind struct {
 	make  func(*fault)
 }
 
+// addShard is in the deck only if shards are to be added.
+const addShard = "add-shard"
+
 var kinds = []kind{
 	{"kill", 4, (*fault).kill},
 	{"kill-all", 2, (*fault).killAll},
@@ -55,6 +58,7 @@ var kinds = []kind{
 	{"store-fails-keys", 2, noise(0.5, 0, proxy.FailKeys)},
 	{"store-cuts-listings", 1, noise(0.8, 0, proxy.ShortListing, proxy.BrokenListing)},
 	{"store-down", 1, (*fault).storeDown},
+	{addShard, 2, (*fault).addShard},
 }
 
 // Kinds returns the names of the kinds of fault.
@@ -76,6 +80,8 @@ type Options struct {
 	Patience time.Duration
 	// Replicas is as configured, and Spares is how many nodes may join.
 	Replicas, Spares int
+	// MoreShards is how many shards may be added.
+	MoreShards int
 }
 
 // An Injector makes the faults of one run.
@@ -87,22 +93,25 @@ type Injector struct {
 	record   *history.Recorder
 	founders int
 	deck     []kind
+	stores   []*process
 
 	// disks is held from the start of a disk's damage until that is repaired,
-	// and guards the counts of nodes that came and went.
-	disks        sync.Mutex
-	joined, lost int
+	// and guards the counts of what came and went.
+	disks                     sync.Mutex
+	joined, lost, addedShards int
 
 	mu    sync.Mutex
 	nodes []*process // without those lost for good
-	store *process
 	err   error
 }
 
 // New returns an injector for a cluster that was started behind the network's proxies.
 func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workload.Workload, record *history.Recorder) (*Injector, error) {
 	in := &Injector{Options: o, cluster: cluster, network: network, users: users, record: record,
-		founders: len(cluster.Nodes()), store: &process{Process: cluster.Stores()[0]}}
+		founders: len(cluster.Nodes())}
+	for _, p := range cluster.Stores() {
+		in.stores = append(in.stores, &process{Process: p})
+	}
 	for _, p := range cluster.Nodes() {
 		in.nodes = append(in.nodes, &process{Process: p})
 	}
@@ -112,7 +121,7 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 		}
 	}
 	for _, k := range kinds {
-		if len(o.Kinds) == 0 || slices.Contains(o.Kinds, k.name) {
+		if len(o.Kinds) == 0 && (k.name != addShard || o.MoreShards > 0) || slices.Contains(o.Kinds, k.name) {
 			in.deck = append(in.deck, slices.Repeat([]kind{k}, k.cards)...)
 		}
 	}

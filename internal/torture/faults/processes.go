@@ -2,10 +2,13 @@ package faults
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
@@ -33,7 +36,7 @@ type process struct {
 func (in *Injector) Supervise(ctx context.Context) {
 	for last := false; !last; {
 		last = !sleep(ctx, 200*time.Millisecond)
-		for _, p := range append(in.live(), in.store) {
+		for _, p := range append(in.live(), in.stores...) {
 			in.check(p.supervise(in.record))
 		}
 	}
@@ -171,14 +174,43 @@ func (f *fault) suspend(processes ...*process) {
 }
 
 func (f *fault) storeDown() {
-	if f.IntN(2) == 0 {
-		f.suspend(f.store)
-	} else if f.claim(f.store) {
-		defer f.release(f.store)
-		f.crash(f.store)
-		f.linger()
-		f.restart(f.store)
+	store := f.stores[0]
+	if len(f.stores) > 1 {
+		store = f.stores[f.IntN(len(f.stores))]
 	}
+	if f.IntN(2) == 0 {
+		f.suspend(store)
+	} else if f.claim(store) {
+		defer f.release(store)
+		f.crash(store)
+		f.linger()
+		f.restart(store)
+	}
+}
+
+// addShard raises the number of shards in every node's file, and restarts one
+// node. The others learn of it from that one, or when a fault restarts them.
+func (f *fault) addShard() {
+	if !f.lockDisks() { // damage is measured by probes, which must reach every shard
+		return
+	}
+	defer f.disks.Unlock()
+	nodes := f.shuffled()
+	if f.addedShards == f.MoreShards || !f.claim(nodes[0]) {
+		return
+	}
+	f.addedShards++
+	shards := f.users.Shards() + 1
+	f.say("shards = %d", shards)
+	for _, n := range nodes {
+		settings, err := config.Load(n.Config)
+		settings.Shards = shards
+		f.check(errors.Join(err, settings.Save(n.Config+".new"), os.Rename(n.Config+".new", n.Config)))
+	}
+	f.crash(nodes[0])
+	f.restart(nodes[0])
+	f.release(nodes[0])
+	f.users.Reach(f.ctx, shards)
 }
 
 func (f *fault) join() {

@@ -11,7 +11,6 @@ import (
 
 // A report is what a node says of its replicas, by shard.
 type report struct {
-	Shards int
 	Hosted map[int]struct {
 		ID    uint64
 		Ready bool
@@ -51,7 +50,7 @@ func (in *Injector) unsettled(ctx context.Context) string {
 		reports[n.URL] = r
 	}
 	for _, n := range nodes {
-		for shard := range max(1, reports[n.URL].Shards) {
+		for shard := range in.users.Shards() {
 			members := reports[n.URL].Members[shard]
 			if len(members.Voters) != min(in.Replicas, len(nodes)) || len(members.Learners) > 0 {
 				return fmt.Sprintf("%s says that the members of shard %d are %+v", n.Name, shard, members)

@@ -23,9 +23,9 @@ type Recorder struct {
 	err  error
 }
 
-// Create starts a record, and its clock.
+// Create starts a record, and its clock. It never replaces an earlier one.
 func Create(path string) (*Recorder, error) {
-	file, err := os.Create(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return nil, err
 	}

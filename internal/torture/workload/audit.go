@@ -16,33 +16,46 @@ import (
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
 
-// dropAnchors publishes a root on each shard. New holders get their homes in
-// turn, so it registers hosts until it has been to all.
-func (w *Workload) dropAnchors(ctx context.Context) error {
-	s := w.Session(ctx, nil)
-	for i := 0; slices.Contains(w.anchors, nil); i++ {
-		if s.host = s.Register("operator", fmt.Sprint("boot", i)); s.host == nil {
-			return fmt.Errorf("the cluster registered no host before any fault: %v", context.Cause(ctx))
+// Reach gives each of so many shards an anchor, and reports whether that was
+// before ctx ended. A root lives on its holder's home shard, so it registers
+// hosts until it has been to all.
+func (w *Workload) Reach(ctx context.Context, shards int) bool {
+	s, anchors := w.Session(ctx, nil), make([]*Layer, shards)
+	copy(anchors, w.anchored())
+	for slices.Contains(anchors, nil) && ctx.Err() == nil {
+		if s.host = s.Register(operatorName, fmt.Sprint("boot", w.streams.Add(1))); s.host == nil {
+			return false
 		}
-		if w.operator == nil {
-			w.operator = s.host
+		if snapshot, ok := s.Build(nil, 1); ok {
+			if shard, _ := ids.ShardOf(snapshot.Head.ID); int(shard) < shards {
+				anchors[shard] = snapshot.Head
+			}
 		}
-		snapshot, ok := s.Build(nil, 1)
-		if !ok {
-			return fmt.Errorf("the cluster published no snapshot before any fault; see the record (%v)", context.Cause(ctx))
-		}
-		shard, _ := ids.ShardOf(snapshot.Head.ID)
-		w.anchors[shard] = snapshot.Head
+		s.pause(50 * time.Millisecond)
 	}
-	w.plantDecoys(ctx, w.anchors[0])
-	return ctx.Err()
+	if ctx.Err() != nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.anchors = anchors
+	return true
 }
+
+func (w *Workload) anchored() []*Layer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.anchors
+}
+
+// Shards returns how many shards the workload has reached.
+func (w *Workload) Shards() int { return len(w.anchored()) }
 
 // Probe returns once every shard has committed a write that was sent after
 // the call, and reports whether that was before ctx ended.
 func (w *Workload) Probe(ctx context.Context) bool {
 	var probes sync.WaitGroup
-	for _, anchor := range w.anchors {
+	for _, anchor := range w.anchored() {
 		probes.Go(func() {
 			s := w.Session(ctx, w.operator)
 			persist(ctx, func() bool { // a token may expire while its shard is down
@@ -66,6 +79,9 @@ func (w *Workload) Audit(ctx context.Context, patience time.Duration) error {
 		if h, ok := s.pinSnapshot(Snapshot{ID: t.ID}); ok {
 			s.Read(ctx, h.Head, h.Answer)
 			s.Call(history.Event{Op: history.Release, Hold: h.Live()})
+		} else {
+			w.record.Add(history.Event{Op: history.Inspection, Start: w.record.Now(), Result: history.Failed,
+				Problems: []string{"the audit could not pin " + t.ID}})
 		}
 	})
 	each(holds, func(t history.Thing) {
@@ -110,7 +126,7 @@ func (s *Session) takeStock(patience time.Duration) (snapshots, holds []history.
 	for i := range hostCount + 1 {
 		name := fmt.Sprint("host", i)
 		if i == hostCount {
-			name = s.operator.name
+			name = operatorName
 		}
 		for _, holder := range s.Call(history.Event{Op: history.ListHolders, Name: name}).Things {
 			list := history.Event{Op: history.ListHolds, Holder: holder.ID}
@@ -154,7 +170,7 @@ func (w *Workload) recordBucket(ctx context.Context, patience time.Duration, ref
 func (w *Workload) inspect(ctx context.Context, patience time.Duration, empty bool) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for shard := range uint32(len(w.anchors)) {
+	for shard := range uint32(w.Shards()) {
 		e := history.Event{Op: history.Inspection, Start: w.record.Now(), Result: history.OK}
 		complain := func(format string, args ...any) {
 			e.Result = history.Failed

@@ -24,6 +24,8 @@ const (
 // An Answer is a recorded attempt, with the part of its reply that is not recorded.
 type Answer struct {
 	history.Event
+	// Stated says that a node gave the reason for the failure, and did not just fall silent.
+	Stated bool
 	// transfers has the presigned request for each layer that came with one.
 	transfers map[string]*api.Transfer
 }
@@ -112,6 +114,7 @@ func (c *client) Attempt(ctx context.Context, request history.Event) Answer {
 	a.Node, a.Start, a.Result = n.url, c.record.Now(), history.OK
 	if err := a.send(ctx, n.stubs[rand.N(len(n.stubs))]); err != nil {
 		a.Result, a.Detail, a.Things = string(api.ReasonOf(err)), fmt.Sprintf("%.200s", err), nil
+		_, a.Stated = api.StatedReason(err)
 	}
 	a.End = c.record.Now()
 	c.record.Add(a.Event)

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	hostCount = 12
+	hostCount    = 12
+	operatorName = "operator"
 	// maxSessions bounds the sessions that pile up while a shard is down.
 	maxSessions = 1000
 	// keptSnapshots is how many snapshots stay before users delete some.
@@ -47,8 +48,7 @@ type Workload struct {
 	buckets    []bucket
 	repository string
 	decoys     []string
-	// anchors has a sealed layer on each shard, held by operator.
-	anchors  []*Layer
+	// operator is a host that never crashes.
 	operator *Host
 
 	streams atomic.Uint64
@@ -56,8 +56,10 @@ type Workload struct {
 	stopping chan struct{}
 	work     sync.WaitGroup
 
-	mu        sync.Mutex
-	layers    map[string]*Layer
+	mu     sync.Mutex
+	layers map[string]*Layer
+	// anchors has a published root on each shard, for probes.
+	anchors   []*Layer
 	holders   []string
 	hosts     [hostCount]*Host
 	snapshots []Snapshot
@@ -107,21 +109,27 @@ func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, e
 		w.buckets = append(w.buckets, b)
 	}
 	var err error
+	var shards int
 	persist(ctx, func() bool {
 		topology, failure := w.Topology(ctx)
-		w.repository, w.anchors, err = topology.GetRepository(), make([]*Layer, len(topology.GetLeaders())), failure
-		return w.repository != "" && len(w.anchors) > 0
+		w.repository, shards, err = topology.GetRepository(), len(topology.GetLeaders()), failure
+		return w.repository != "" && shards > 0
 	})
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("no node told its topology (%v): %w", err, ctx.Err())
 	}
 	o.Setting.Began, o.Setting.Repository = record.Began(), w.repository
 	record.Add(history.Event{Op: history.Begin, Setting: &o.Setting})
-	return w, w.dropAnchors(ctx)
+	if w.operator = w.Session(ctx, nil).Register(operatorName, "boot"); w.operator == nil || !w.Reach(ctx, shards) {
+		return nil, fmt.Errorf("before any fault, not every shard took a snapshot; see the record: %v", ctx.Err())
+	}
+	w.plantDecoys(ctx, w.anchors[0])
+	return w, ctx.Err()
 }
 
 // Start starts the hosts, and sessions at a rate per second, until Stop.
 func (w *Workload) Start(ctx context.Context, rate float64) {
+	w.operator.alive = ctx // that of New has ended
 	for i := range w.hosts {
 		w.work.Go(func() { w.Session(ctx, nil).liveHost(i) })
 	}
