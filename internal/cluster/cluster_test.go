@@ -101,6 +101,9 @@ func (f *fleet) settle(t *testing.T) (added int) {
 	for changes := f.Changes(time.Minute); len(changes) > 0; changes = f.Changes(time.Minute) {
 		for shard, c := range changes {
 			next := Members{Version: f.Members[shard].Version + 1, Voters: maps.Clone(f.Members[shard].Voters)}
+			if c.Action == Remove && f.Nodes[c.URL].Live && len(next.Voters) <= f.replicas {
+				t.Fatalf("shard %d loses a working voter of %+v", shard, next)
+			}
 			switch c.Action {
 			case Add:
 				next.Learners = map[uint64]string{c.ID: c.URL}
@@ -110,12 +113,18 @@ func (f *fleet) settle(t *testing.T) (added int) {
 			case Remove:
 				delete(next.Voters, c.ID)
 			}
-			if f.set(shard, next); added > 1000 || len(next.Voters) < f.replicas {
+			if f.set(shard, next); added > 1000 || len(next.Voters) < min(f.replicas, 3) {
 				t.Fatalf("after %d additions, shard %d has %+v", added, shard, next)
 			}
 		}
 	}
 	f.wantEven(t, "replicas", f.loads())
+	live := len(f.spares(Members{}, nil))
+	for shard, members := range f.Members {
+		if len(members.Voters) != min(f.replicas, live) {
+			t.Errorf("with %d live nodes, shard %d has %+v", live, shard, members)
+		}
+	}
 	return added
 }
 
@@ -148,7 +157,7 @@ func (f *fleet) seat(leaders map[ids.Shard]string) loads {
 
 func TestPlacement(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, size := range [][3]int{{1, 4, 1}, {3, 1, 3}, {3, 16, 3}, {5, 4, 3}, {5, 12, 5}, {7, 9, 5}, {12, 12, 3}, {12, 48, 3}, {13, 48, 5}} {
+	for _, size := range [][3]int{{1, 4, 1}, {3, 1, 3}, {3, 16, 3}, {3, 4, 5}, {5, 4, 3}, {5, 12, 5}, {7, 9, 5}, {12, 12, 3}, {12, 48, 3}, {13, 48, 5}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			f := fleet{View{map[string]Node{}, map[ids.Shard]Members{}}, size[1], size[2]}
 			for i := range size[0] {
@@ -160,7 +169,7 @@ func TestPlacement(t *testing.T) {
 
 			elected := map[ids.Shard]string{}
 			for _, shard := range sortedKeys(f.Members) {
-				elected[shard] = f.Members[shard].Voters[1+random.Uint64N(uint64(f.replicas))]
+				elected[shard] = f.Members[shard].Voters[1+random.Uint64N(uint64(len(f.Members[shard].Voters)))]
 			}
 			f.seat(elected)
 			balanced := f.Leaders()

@@ -12,7 +12,7 @@ import (
 type Action string
 
 // A replica joins as a learner, which has no vote, and is promoted once it has
-// caught up. Only then is the replica that it replaces removed.
+// caught up.
 const (
 	Add     Action = "add"
 	Promote Action = "promote"
@@ -138,7 +138,15 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 // repair returns the next step towards the wanted number of working voters.
 func (p planner) repair(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
-	if len(members.Voters) > p.replicas {
+	working := 0
+	for _, url := range members.Voters {
+		if !p.gone(url) {
+			working++
+		}
+	}
+	// A lost voter only raises the majority, so it goes as soon as three others
+	// are left, even with no spare to take its place.
+	if len(members.Voters) > p.replicas || working >= 3 && working < len(members.Voters) {
 		return p.shrink(shard)
 	}
 	for _, id := range sortedKeys(members.Learners) {
@@ -147,12 +155,6 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 			return Change{Promote, id, url}, true
 		} else if p.gone(url) || p.Nodes[url].Full {
 			return Change{Remove, id, url}, true
-		}
-	}
-	working := 0
-	for _, url := range members.Voters {
-		if !p.gone(url) {
-			working++
 		}
 	}
 	spares := p.spares(members, p.load)

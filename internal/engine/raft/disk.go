@@ -133,7 +133,7 @@ func (d *disk) close() error {
 	var rowsErr, logErr error
 	if d.rows != nil {
 		if d.fuse.Err() == nil {
-			rowsErr = d.rows.Flush() // spares the next start a replay
+			rowsErr = d.fuse.Do(d.rows.Flush) // spares the next start a replay
 		}
 		rowsErr = errors.Join(rowsErr, d.fuse.Finish(d.rows.Close))
 	}

@@ -69,8 +69,11 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 	}
 	view := k.e.peers.View()
 	pass, err := view.Muster(k.shard, since)
-	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil || !view.Chartered(k.shard) {
+	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil {
 		return pass, err
+	}
+	if !view.Chartered(k.shard) {
+		return pass, fmt.Errorf("%w; in a new cluster, give all nodes the same founders and replicas", err)
 	}
 	if err := k.found(ctx, d, view.Members[k.shard]); err != nil {
 		return cluster.Pass{}, err

@@ -102,7 +102,10 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 			continue
 		}
 		k.blame(err)
-		pause(ctx, nil)
+		// A failed run leaks its halted goroutines, so do not try in vain.
+		for waited := 0; ctx.Err() == nil && (waited < 5 || k.e.room.Load() == exhausted); waited++ {
+			pause(ctx, nil)
+		}
 	}
 }
 
@@ -111,7 +114,6 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 func (k *keeper) blame(err error) {
 	k.log.Error("the replica failed", "error", err.Error())
 	if passing(err) {
-		time.Sleep(5 * tick)
 		return
 	}
 	if errors.Is(err, rows.ErrUnreadable) || time.Since(k.failedAt) < time.Minute {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,7 +162,7 @@ func (r *replica) run(ctx context.Context, lead engine.Lead, since time.Time) er
 	r.transport.Cut()
 	follower.Wait()
 	r.k.enter(phase{state: cluster.Opening})
-	return errors.Join(err, r.stop())
+	return cmp.Or(err, r.stop())
 }
 
 func (r *replica) tend(ctx context.Context, since time.Time) error {

@@ -6,7 +6,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/lni/dragonboat/v4/config"
@@ -52,6 +51,9 @@ type Log struct {
 
 // Open opens or creates a log, and reads all that a start would replay.
 func Open(opts Options) (*Log, error) {
+	if err := syncLogs(opts.Dir); err != nil {
+		return nil, err
+	}
 	var cfg config.NodeHostConfig
 	cfg.Expert.FS = tanFS{vfs.Default, opts.Fuse}
 	cfg.Expert.LogDB.KVWriteBufferSize = 128 << 10
@@ -61,6 +63,11 @@ func Open(opts Options) (*Log, error) {
 	}
 	l := &Log{opts: opts, tan: db}
 	if err := l.read(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	// Dragonboat has no use for older entries after a start, and a replica that
+	// restarts often would never get to drop them.
+	if err := db.RemoveEntriesTo(opts.Group, opts.ID, l.snapshot.Index); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	opts.Learn(l.Members())
@@ -210,27 +217,3 @@ func (l *Log) SetFloor(floor cluster.Position) {
 	defer l.mu.Unlock()
 	l.floor = floor
 }
-
-// tanFS fences Tan as package rows does Pebble.
-type tanFS struct {
-	vfs.FS
-	fuse *fuse.Fuse
-}
-
-func (tanFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-func (fs tanFS) Create(name string) (vfs.File, error) {
-	fs.fuse.Fence()
-	file, err := fs.FS.Create(name)
-	if err != nil {
-		return nil, err
-	}
-	return tanFile{file}, nil
-}
-
-// A tanFile is synced when it is closed, because Tan's index may point at its
-// last record. Not being an os.File, it also spares us the 64 MiB that Tan
-// would reserve at every start.
-type tanFile struct{ vfs.File }
-
-func (f tanFile) Close() error { return errors.Join(f.Sync(), f.File.Close()) }

@@ -165,7 +165,9 @@ func (r *Rows) Applied() uint64 { return r.applied.Load() }
 
 // Flush makes all that has been applied durable. It does not hold up writes.
 func (r *Rows) Flush() error {
+	r.mu.Lock() // waits out a swap
 	db, err := r.use()
+	r.mu.Unlock()
 	if err != nil {
 		return err
 	}
