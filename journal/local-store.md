@@ -55,6 +55,16 @@ of that. The throwaway program missed it, because it renamed within a directory 
 What is left of a HEAD is mostly versitygw's routing and signature check. More than half of a DELETE is the
 synchronous discard. `--stores` adds processes but not disks.
 
+## What the fault tests found
+
+Torture seeds 12, 13 and 15 lost their stores in the same seconds, on a machine whose disk other programs had
+saturated. The shared `syncfs` seems to have waited over 100 s for their dirty pages. Clients timed out and retried, each
+abandoned PUT kept a socket and a file, and at 20,000 descriptors `accept` failed, which ends versitygw. We had
+seen `syncfs` take 0.9 s and had wrongly taken that for the worst case.
+
+Now a caller waits 250 ms for a shared sync, then uses fsync, as do all others for 10 s. PUTs under way are
+bounded, and get 503 beyond that. Connections are bounded by the descriptors there are. The table above is from before this.
+
 ## What we chose not to do
 
 - **Sync a DELETE.** An object that comes back is a stray, which the reconciler removes.

@@ -3,6 +3,7 @@ package local_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -74,7 +75,11 @@ func TestANodeJoinsBehindAProxy(t *testing.T) {
 	t.Parallel()
 	var fronts []string
 	c := localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: func(_, listen string) (string, error) {
-		proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen}))
+		proxy := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen}))
+		proxy.Config.Protocols = new(http.Protocols)
+		proxy.Config.Protocols.SetHTTP1(true)
+		proxy.Config.Protocols.SetUnencryptedHTTP2(true) // which nodes speak to each other
+		proxy.Start()
 		t.Cleanup(proxy.Close)
 		fronts = append(fronts, proxy.URL)
 		return proxy.URL, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/semaphore"
 )
 
 // gateway is the backend that versitygw calls. What it does not name is
@@ -25,6 +26,7 @@ type gateway struct {
 	bucket string
 	files  *files
 	posix  *posix.Posix
+	writes *semaphore.Weighted
 }
 
 var (
@@ -74,6 +76,10 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 	if in.IfMatch != nil || in.IfNoneMatch != nil && *in.IfNoneMatch != "*" {
 		return out, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
+	if !g.writes.TryAcquire(1) {
+		return out, s3err.GetAPIError(s3err.ErrSlowDown)
+	}
+	defer g.writes.Release(1)
 	body := in.Body
 	for kind, sum := range map[utils.HashType]*string{
 		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C,

@@ -17,11 +17,23 @@ import (
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/embedgw"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/config"
 )
 
-const maxConnections = 100_000
+// maxWrites bounds the PUTs under way, so that a stalled disk leaves room for
+// reads, and no long queue of PUTs whose clients have given up.
+const maxWrites = 2048
+
+// connectionLimit leaves each connection a socket, a file and a directory,
+// because versitygw stops serving if it cannot accept one.
+func connectionLimit() (int, error) {
+	const reserve = 64
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return (int(min(limit.Cur, 1<<20)) - reserve) / 3, err
+}
 
 // Serve runs the store until the context ends. It changes the working
 // directory, and a process can run only one store.
@@ -54,7 +66,12 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 		return err
 	}
 	defer plain.Shutdown()
-	err = embedgw.RunVersityGW(ctx, &gateway{bucket: c.Bucket, files: objects, posix: plain}, &embedgw.Config{
+	maxConnections, err := connectionLimit()
+	if err != nil {
+		return err
+	}
+	writes := semaphore.NewWeighted(int64(min(maxWrites, maxConnections/2)))
+	err = embedgw.RunVersityGW(ctx, &gateway{bucket: c.Bucket, files: objects, posix: plain, writes: writes}, &embedgw.Config{
 		RootUserAccess:    c.AccessKey,
 		RootUserSecret:    c.SecretKey,
 		Ports:             []string{c.Listen},

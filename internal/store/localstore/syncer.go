@@ -4,26 +4,33 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxAlone is how many callers may sync on their own before all share.
-const maxAlone = 8
+const (
+	// maxAlone is how many callers may sync on their own before all share.
+	maxAlone = 8
+	// A caller waits this long for a shared sync, and then nobody shares for a while.
+	patience, coolOff = 250 * time.Millisecond, 10 * time.Second
+)
 
 // A syncer makes files and directories of one file system durable.
 //
 // A few callers each get an fsync, which does not wait for what other programs
 // have written. A crowd shares one sync of the whole file system, which costs
-// a fraction of the CPU and of the disk's flushes.
+// a fraction of the CPU and of the disk's flushes. But that can take minutes
+// while another program writes much, so the crowd does not wait long for it.
 type syncer struct {
 	one func(*os.File) error
 	all func() error
 
 	mu      sync.Mutex
 	alone   int
-	sharing bool   // a goroutine is running rounds
-	next    *round // has not started, so it covers all that was written until now
+	sharing bool      // a goroutine is running rounds
+	shunned time.Time // until then, all sync alone
+	next    *round    // has not started, so it covers all that was written until now
 }
 
 type round struct {
@@ -42,8 +49,15 @@ func newSyncer(root *os.File) *syncer {
 // sync returns once all that was written to f before the call is durable.
 func (s *syncer) sync(f *os.File) error {
 	if r := s.join(); r != nil {
-		<-r.done
-		return r.err
+		select {
+		case <-r.done:
+			return r.err
+		case <-time.After(patience):
+			s.mu.Lock()
+			s.shunned = time.Now().Add(coolOff)
+			s.alone++
+			s.mu.Unlock()
+		}
 	}
 	err := s.one(f)
 	s.mu.Lock()
@@ -56,7 +70,7 @@ func (s *syncer) sync(f *os.File) error {
 func (s *syncer) join() *round {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.sharing && s.alone < maxAlone {
+	if !s.sharing && s.alone < maxAlone || time.Now().Before(s.shunned) {
 		s.alone++
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestACrowdSharesOnlySyncsThatStartAfterItsWrites(t *testing.T) {
@@ -43,5 +44,21 @@ func TestACrowdSharesOnlySyncsThatStartAfterItsWrites(t *testing.T) {
 		}
 		call(1) // the crowd has gone
 		finish(alone, nil, 1, 0)
+
+		// A round hangs. Its callers, and those who come later, go on alone.
+		call(maxAlone + 1)
+		time.Sleep(patience + time.Millisecond)
+		call(10)
+		for range maxAlone + 11 {
+			finish(alone, nil, 1, 0)
+		}
+		finish(shared, nil, 0, 0)
+
+		time.Sleep(coolOff)
+		call(maxAlone + 1)
+		finish(shared, nil, 1, 0)
+		for range maxAlone {
+			finish(alone, nil, 1, 0)
+		}
 	})
 }
