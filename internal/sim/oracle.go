@@ -183,7 +183,7 @@ func (o *oracle) deleteConfirmed(id ids.Layer) {
 
 func (o *oracle) uploadAborted(id ids.Layer) {
 	o.w.reach(uploadAborted)
-	if l := o.byID[id]; !o.w.bucket.intact(id) { // so it cannot be sealed
+	if l := o.byID[id]; !o.w.bucket.intact(id) && l != o.robbed { // so it cannot be sealed
 		o.condemned(l, "its upload was aborted")
 	}
 }
