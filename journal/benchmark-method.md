@@ -55,4 +55,5 @@ A tenth of the CPU is not worth a late generator.
 - The first bound on overload counted arrivals in flight. But the SDK goes on settling a request after its caller has timed out, so a long overload would have grown without limit. The bound is now on goroutines. This was found by reading.
 - A step that was cut short was judged without the second that had spoiled it, and showed a p99 of 48.9 ms beside "not held".
 - The first fake store could not say that its bucket existed, so no 404 was believed, and 746 of 746 objects were "never reclaimed". That is the right way to fail. The opposite mistake, looking in the wrong bucket and seeing instant reclamation, is why a watched object must first be seen present.
+- The first real search, on 20 million layers in memory-backed files, stopped at its planned time with 809/s held and 962/s not: 19% apart. Short steps had passed 2,828/s, and the neighbours' load then failed five long ones. A search now uses its overtime to close in. That run also shows that on a shared machine the capacity mostly measures the neighbours.
 - Loading 128 trees at once, up to 512 uploads, timed out on a saturated disk. It is now 48.

@@ -11,7 +11,7 @@ import (
 const (
 	// The length of a short and of a long step, as parts of the search's time.
 	shortPart, longPart = 35, 7
-	// overtime is how much longer a search may go on while nothing has been held.
+	// overtime is how much longer a search may take if it has not closed in yet.
 	overtime = 1.4
 	// resolution is the ratio between the capacity and the next rate that failed.
 	resolution = 1.05
@@ -65,10 +65,8 @@ func findCapacity(rate float64, try func(rate float64, long bool) bool, spent fu
 		rate = rough.held
 	}
 	fine := bracket{stride: resolution}
-	for ; !fine.within(resolution) && rate >= lowestRate; rate = fine.next() {
-		if used := spent(); used > overtime || fine.held > 0 && used > 1-1.0/longPart {
-			return
-		}
+	const lastStart = overtime - 1.2/longPart // a long step has a lead
+	for ; !fine.within(resolution) && spent() < lastStart && rate >= lowestRate; rate = fine.next() {
 		fine.note(rate, try(rate, true))
 	}
 }
