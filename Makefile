@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build demo torture test lint model simulate mutants fuzz power-cut generate system-packages clean help
+.PHONY: build demo torture hardship test lint model simulate mutants fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -17,15 +17,17 @@ build: ## Build bin/tidemark
 demo: build ## Start a cluster, run the main job where one can watch it, and clean up
 	go run ./examples/demo
 
-# Tests start the binary, which Go's test cache cannot see; hence -count=1.
-test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, and all tests with the race detector
+# Tests start the binary, which Go's test cache cannot see; hence -count=1. The
+# torture tests run five clusters, too many for the race detector on two cores.
+test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, the tests with the race detector, and a short torture
 	go test ./internal/sim -run Schedules -schedules 5000
-	go test -race -count=1 -timeout 30m ./...
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v '/torture$$')
+	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags powercut ./...
-	.tools/staticcheck -tags powercut ./...
+	go vet -tags powercut,hardship ./...
+	.tools/staticcheck -tags powercut,hardship ./...
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces
 	go test $(if $(V),-v) ./model
@@ -55,6 +57,10 @@ torture: $(addprefix torture-,1 2 3 4 5 6 7) ## Break clusters under load for ov
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
+
+hardship: ## Test full disks, overload, pauses and wild callers on real processes, and torture with the race detector (needs root and 8 cores)
+	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
+	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
 
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant

@@ -1,0 +1,36 @@
+# The torture test
+
+Written by a tester who did not write the system, from the design and the API. `docs/guarantees.md` says what it checks.
+
+## How the checker works, and why
+
+A general linearizability check does not scale to this record: a popular parent has tens of thousands of operations, and a chain ties objects together. Two observations made it small.
+
+- **Everything only moves forward** (open, sealed, gone; active, released). For such an object, of all the answers that say the same thing, two imply the rest: the first to end and the last to start. So each object keeps a handful of operations, and Porcupine checks each object by itself.
+- **A condemned layer never lives again.** So a layer is needed from its birth until the last moment at which any reference to it or a descendant was certainly in force: until the release, deletion or fence was first *sent*. Any sign of its death before that is a violation, even a DELETE that the store refused. This needs no search, and does not depend on a reader being there at the right time.
+
+The workload repeats every request until it is answered, also after its host has crashed. That leaves the audit no open outcomes, so it can demand that the bucket is *exactly* the reachable layers.
+
+For the limit "one disk must survive", the test does not ask the engine whether a replica has caught up. It waits for a new write on every shard, which implies that a majority has all earlier ones. That is sooner than the engine's own "ready", and so harsher.
+
+## That it can fail
+
+- 56 spoiled records, at least one for each rule (`TestEveryRuleCanFail`), and 11 legal ones that look suspicious.
+- A scratch build whose replicas skip the start gate when there is no leader: `--seed 1 --duration 60s --rate 30 --faults amnesia,kill` reported 177 violations of 8 rules. The first was a token that made a second hold.
+
+## Bugs that it found
+
+| | Run | What happened |
+|---|---|---|
+| T1 | Seeds 12 to 15, 5 minutes each, on a saturated disk | The local store exited with "too many open files". Its shared `syncfs` waited for other programs' dirty pages, no PUT finished for 90 s, and each abandoned PUT kept its socket and file. |
+| T2 | Seed 14, `--replicas 5 --spares 3 --rate 80 --gap 2s` | With fewer nodes than the wanted replicas, a voter that was lost for good was never removed. The shard stayed at three live voters of four, where any restart would stop it. |
+| T3 | `TestFailoverDuringMarkAndSweep` (seed 1), with the race detector on two busy cores | Each full mark queued all garbage again. With a sweep slower than the marks, 51,684 proposals waited for 5,269 layers, and deletion fell to about 60 a second. |
+
+Two things were slow but broke no promise. A lost DELETE reply cost a chain about 3 s, so 60 layers with half their replies lost took 170 s. And with two live voters, handing over the lead failed three times running (seed 14).
+
+## Corrections to the test
+
+1. **The operator's host died at the start.** Its context was that of the start-up, which ends. So the four long-lived templates were never built, and the audit did not pin and read the snapshots that were left (it did compare them with the bucket). I saw it while changing that code, not from a failure. The operator now lives for the whole run, and an audit that cannot pin a snapshot is a violation. This is stricter. No run from before it counts as evidence.
+2. **`make test` runs the five cluster tests without the race detector.** With it, on two busy cores, the short run took 215 s and the deep chain 305 s, which does not fit. The tests themselves are the same, and `make hardship` runs them with it. T3 showed only with the race detector, so its fix was checked that way.
+
+One first attempt with the race detector, on two cores of a machine at load 150, I stopped after five minutes with no verdict. Almost no call was being answered.
