@@ -82,9 +82,9 @@ func forcePlan(stalled []cluster.Override) string {
 	}
 	return plan.String() + `
 Whatever was acknowledged after those entries is lost for good:
-  - published snapshots vanish, and the collector deletes their layers;
+  - published snapshots vanish;
   - holds vanish, so layers that a running VM reads can be deleted;
-  - deleted snapshots return without their bytes, and fenced holders are let in again;
-  - IDs that were issued in that time are issued again, for other things.
-Run "tidemark gc pause" as soon as the shards answer, and then "tidemark fsck".`
+  - deleted snapshots return without their bytes, and fenced holders are let in again.
+Deletion pauses on these shards. Run "tidemark fsck", and have hosts pin again what
+they use, before "tidemark gc resume".`
 }

@@ -233,8 +233,12 @@ func (e *Engine) Shards() int { return max(e.opts.Config.Shards, len(e.peers.Mem
 
 // Trouble implements engine.Engine.
 func (e *Engine) Trouble(id ids.Shard) error {
-	if r := e.running(id); r != nil {
-		return r.audit.trouble()
+	r := e.running(id)
+	if r == nil {
+		return nil
 	}
-	return nil
+	if r.k.forced.Load() {
+		return errors.New("the shard was forced to start, and may have forgotten holds and snapshots")
+	}
+	return r.audit.trouble()
 }

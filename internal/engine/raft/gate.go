@@ -168,5 +168,7 @@ func (k *keeper) override(d *disk) error {
 		}
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(o.Term, d.rows.Applied(), keep)
+	err := d.log.Force(o.Term, d.rows.Applied(), keep)
+	k.forced.Store(err == nil)
+	return err
 }

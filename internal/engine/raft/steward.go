@@ -18,6 +18,10 @@ const (
 	balanceRetry = 10 * time.Second
 	resignRetry  = time.Second
 
+	// After a forced start the leader stays, and reports trouble, for long enough
+	// that the collector pauses itself.
+	forcedAlarm = 5 * time.Second
+
 	changePatience = time.Second
 	planEvery      = 500 * time.Millisecond
 	digestEvery    = time.Second
@@ -43,6 +47,10 @@ func (st *steward) work(view cluster.View) {
 	if st.k.shard == 0 {
 		st.charter(s, view)
 	}
+	if st.k.forced.Load() && time.Since(s.began) < forcedAlarm {
+		return
+	}
+	st.k.forced.Store(false)
 	if time.Since(s.began) < settle || time.Since(st.planned) < planEvery {
 		return
 	}
