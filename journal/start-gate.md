@@ -41,8 +41,7 @@ again. Without the change of leader, Dragonboat panics with `invalid commitTo`.
 - A voter whose promotion is in some log, uncommitted, is asked too.
 - Commits wait while a promotion is in flight. So any log with a write that counted on the new voter also
   knows that it is one. Without that, the floor would have to come from replicas that may not stand for
-  election, and a power cut could leave a shard with no possible leader. If the promotion times out after
-  1 s and commits later under the same leader, this has a gap of one round trip.
+  election, and a power cut could leave a shard with no possible leader.
 - A replica that is alone in its outdated list needs no messages to elect itself. The log refuses to
   record that vote. No test reaches this.
 

@@ -26,7 +26,7 @@ func (a *audit) compare(view cluster.View, r *replica) {
 	for url, node := range view.Nodes {
 		theirs := node.Hosted[r.k.shard].Digest
 		i := slices.IndexFunc(own, func(d rows.Digest) bool { return d.Index == theirs.Index })
-		if i < 0 || members.At(url) == 0 {
+		if i < 0 || members.At(url) != node.Hosted[r.k.shard].ID {
 			continue
 		}
 		from, known := a.differs[url]

@@ -3,8 +3,11 @@ package raft
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/lni/dragonboat/v4"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
@@ -99,6 +102,9 @@ func (st *steward) change(s *shard, version uint64, c cluster.Change) {
 		// new voter also knows that it is one, and the start gate will ask it.
 		s.order.Lock()
 		err = st.host.SyncRequestAddReplica(ctx, st.k.group(), c.ID, c.URL, version)
+		if err != nil && !errors.Is(err, dragonboat.ErrShardNotReady) {
+			s.end() // it may yet commit, and the next Begin waits for that
+		}
 		s.order.Unlock()
 	}
 	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
