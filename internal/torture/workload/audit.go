@@ -183,6 +183,8 @@ func (w *Workload) inspect(ctx context.Context, patience time.Duration, empty bo
 				(!empty || status.Layers == 0 && status.Bytes == 0 && status.Snapshots == 0 && status.Holds == 0 && status.Links == 0)
 		}
 		persist(ctx, func() bool {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // the node may be lost for good
+			defer cancel()
 			status, err = w.Admin().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
 			return idle() || waiting.Err() != nil
 		})
@@ -191,6 +193,8 @@ func (w *Workload) inspect(ctx context.Context, patience time.Duration, empty bo
 		}
 		var report *api.CheckResponse
 		persist(ctx, func() bool {
+			ctx, cancel := context.WithTimeout(ctx, patience/3)
+			defer cancel()
 			report, err = w.Admin().Check(ctx, &api.CheckRequest{Shard: shard})
 			return err == nil || waiting.Err() != nil
 		})
