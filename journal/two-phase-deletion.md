@@ -47,3 +47,15 @@ a fresh catalog pointed at a full bucket sees only strays. So the repository's I
 of every key, and is claimed in the bucket with a create-only PUT; a shard records in the bucket that
 it was founded; the collector does not start until the marker has been read; and a serial that the
 shard has not yet issued is never adopted.
+
+## What the tests found
+
+**The full mark flooded its own queue.** Arrival order keeps duplicates, and I had thought them
+harmless. But a tip stays a tip until its recheck, so a mark that is faster than the rechecks proposes
+all garbage again in every pass. `TestFailoverDuringMarkAndSweep` (seed 1, on two cores under the race
+detector) ended with 51,684 proposals for 5,269 layers, and the parents of deleted children waiting
+behind them: 60 deletions a second with an idle store. Now the mark does not read its next page until
+its last proposal has been rechecked.
+
+**A lost DELETE reply cost a chain three seconds**, because only the chore for old entries tried again.
+With half the replies lost, 60 layers took 170 s. A batch that fails as a whole now gets one more try at once.

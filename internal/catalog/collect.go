@@ -15,7 +15,7 @@ func (tx *Tx) dropped(serial uint64) {
 }
 
 // propose promises nothing: a proposal may be stale or plain wrong.
-func (tx *Tx) propose(serial uint64) { tx.enqueue(tableProposed, serial) }
+func (tx *Tx) propose(serial uint64) (place uint64) { return tx.enqueue(tableProposed, serial) }
 
 // A Proposal is a layer or link that may be garbage.
 type Proposal struct {

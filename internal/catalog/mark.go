@@ -58,16 +58,20 @@ func (v *View) unreferenced(table byte, serials []uint64) []uint64 {
 	return append(left, serials...)
 }
 
-// Propose queues the tips that the full mark found. While the collector is
-// paused it does not, or every pass would queue them again.
-func (tx *Tx) Propose(tips []uint64) {
+// Propose queues the tips that the full mark found, and returns the place of
+// the last. While the collector is paused it does nothing, and returns 0.
+func (tx *Tx) Propose(tips []uint64) (place uint64) {
 	if tx.State.Paused != "" {
-		return
+		return 0
 	}
 	for _, serial := range tips {
-		tx.propose(serial)
+		place = tx.propose(serial)
 	}
+	return place
 }
+
+// StillProposed reports whether the proposal at a place waits for its recheck.
+func (v *View) StillProposed(place uint64) bool { return v.has(in(tableProposed).serial(place)) }
 
 // Checkpoint records how far a pass has come, so that the next arbiter
 // resumes it. An after of 0 ends the pass.

@@ -42,8 +42,10 @@ type Span struct {
 // From returns the span of all places after one.
 func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
 
-func (tx *Tx) enqueue(table byte, serial uint64) {
-	tx.put(in(table).serial(tx.newSerial()), &queued{serial: serial, since: tx.env.Now})
+func (tx *Tx) enqueue(table byte, serial uint64) (place uint64) {
+	place = tx.newSerial()
+	tx.put(in(table).serial(place), &queued{serial: serial, since: tx.env.Now})
+	return place
 }
 
 // dequeue reports whether the entry was still there.

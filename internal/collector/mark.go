@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
@@ -17,11 +18,17 @@ type mark struct {
 	*Collector
 	resumed bool
 	after   uint64
-	unsaved int // layers seen since the last checkpoint
+	unsaved int    // layers seen since the last checkpoint
+	queued  uint64 // the place of its last proposal
 }
 
 func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	view := m.Arbiter.Committed()
+	// A tip stays a tip until its recheck. A mark that ran ahead of the rechecks
+	// would fill their queue with copies, in front of the proposals that matter.
+	if view.StillProposed(m.queued) {
+		return pollRest, nil
+	}
 	if !m.resumed {
 		m.after = view.State().Mark.After
 	}
@@ -31,9 +38,11 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	}
 	m.resumed = true
 	for tips := range slices.Chunk(page.Tips, m.Sizes.Batch) {
-		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Propose(tips) }); err != nil {
+		place, err := arbiter.Decide(ctx, m.Arbiter, arbiter.Background, func(tx *catalog.Tx) (uint64, error) { return tx.Propose(tips), nil })
+		if err != nil {
 			return 0, err
 		}
+		m.queued = place
 	}
 	next, rest, seen := page.Last, pageRest, m.unsaved+page.Seen
 	if page.Seen < m.Sizes.Page {

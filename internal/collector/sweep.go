@@ -41,7 +41,7 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	return restUnless(len(proposals) == s.Sizes.Batch, pollRest), nil
 }
 
-// deleteNext tries each entry of the delete queue once.
+// deleteNext gives each entry of the delete queue its first try.
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	s.mu.Lock()
@@ -55,6 +55,10 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	}
 	if len(doomed) == s.Sizes.Batch {
 		s.condemned.Ring() // there is work for another sweeper
+	}
+	// A lost reply would cost each layer of a deep chain seconds in deleteAgain.
+	if s.delete(ctx, doomed) == nil {
+		return 0, nil
 	}
 	return 0, s.delete(ctx, doomed)
 }
