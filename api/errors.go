@@ -65,6 +65,24 @@ func Errorf(r Reason, format string, args ...any) error {
 	return err
 }
 
+// elsewhereHeader marks the error of a node that does not lead the shard.
+const elsewhereHeader = "Tidemark-Elsewhere"
+
+// Elsewhere returns an Unavailable error that says to try another node.
+func Elsewhere(format string, args ...any) error {
+	err := Errorf(Unavailable, format, args...)
+	if ce, ok := errors.AsType[*connect.Error](err); ok {
+		ce.Meta().Set(elsewhereHeader, "true")
+	}
+	return err
+}
+
+// IsElsewhere reports whether err was made by Elsewhere.
+func IsElsewhere(err error) bool {
+	ce, ok := errors.AsType[*connect.Error](err)
+	return ok && ce.Meta().Get(elsewhereHeader) != ""
+}
+
 // ReasonOf returns the reason of err, or "" for nil. An error that does not
 // come from a node, such as a broken connection, is Unavailable.
 func ReasonOf(err error) Reason {

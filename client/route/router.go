@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // ErrClosed is the cause of a call that came after Close or was cut short by it.
@@ -49,8 +49,7 @@ type Router struct {
 
 // A node is the way to one node. Router.mu guards all but its clients and URL.
 type node struct {
-	api.RepositoryServiceClient
-	api.AdminServiceClient
+	*trunk.Client
 	url string
 
 	down    bool      // it gets no calls until it answers a probe
@@ -87,13 +86,16 @@ func (a *attempt) Value(key any) any {
 	return a.Context.Value(key)
 }
 
+// RelayedTo implements trunk.Listener.
+func (a *attempt) RelayedTo(leader string) { a.relayedTo = leader }
+
 // observer is the HTTP client of the generated code.
 type observer struct{ http *http.Client }
 
 func (o observer) Do(req *http.Request) (*http.Response, error) {
 	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
-		return o.http.Do(req) // a probe
+		return o.http.Do(req) // a probe, or the dial of a trunk
 	}
 	// When a request cannot be encoded, Connect sends an empty one in its place.
 	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
@@ -147,6 +149,9 @@ func (r *Router) Close() {
 	r.stop()
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		e.Value.(*attempt).cancel(ErrClosed)
+	}
+	for _, n := range r.known {
+		n.Close()
 	}
 	r.mu.Unlock()
 	r.http.CloseIdleConnections()
@@ -264,12 +269,7 @@ func (r *Router) other(avoid *node) *node {
 func (r *Router) node(url string) *node {
 	n := r.known[url]
 	if n == nil {
-		noGzip := connect.WithAcceptCompression("gzip", nil, nil)
-		n = &node{
-			RepositoryServiceClient: api.NewRepositoryServiceClient(observer{r.http}, url, noGzip),
-			AdminServiceClient:      api.NewAdminServiceClient(observer{r.http}, url, noGzip),
-			url:                     url,
-		}
+		n = &node{Client: trunk.NewClient(url, observer{r.http}), url: url}
 		r.known[url] = n
 	}
 	return n

@@ -5,52 +5,46 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // A peer is another node's services.
-type peer struct {
-	api.RepositoryServiceClient
-	api.AdminServiceClient
-	api.PeerServiceClient
-}
+type peer = trunk.Client
 
 func (r *Router) peer(url string) *peer {
 	known, ok := r.peers.Load(url)
 	if !ok {
-		plain := connect.WithAcceptCompression("gzip", nil, nil)
-		known, _ = r.peers.LoadOrStore(url, &peer{
-			api.NewRepositoryServiceClient(r.client, url, plain),
-			api.NewAdminServiceClient(r.client, url, plain),
-			api.NewPeerServiceClient(r.client, url, plain),
-		})
+		known, _ = r.peers.LoadOrStore(url, trunk.NewClient(url, r.client))
 	}
 	return known.(*peer)
 }
 
-func newPeerClient(self string) *http.Client {
+// A peerClient says on each request which node sends it. Plain calls share an
+// HTTP/2 connection, whose pings notice when a partition has left it dead.
+type peerClient struct {
+	self           string
+	calls, upgrade http.Client
+}
+
+func newPeerClient(self string) *peerClient {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: signed{self, &http.Transport{
-		Protocols:          &protocols,
-		DialContext:        (&net.Dialer{Timeout: time.Second}).DialContext,
-		DisableCompression: true,
-		// Pings find a connection that a partition has left dead.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
-	}}}
+	dial := (&net.Dialer{Timeout: time.Second}).DialContext
+	return &peerClient{
+		self:    self,
+		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
+		calls: http.Client{Transport: &http.Transport{
+			Protocols: &protocols, DialContext: dial, DisableCompression: true,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+		}},
+	}
 }
 
-// signed says on each request which node sends it.
-type signed struct {
-	self string
-	next http.RoundTripper
-}
-
-func (s signed) RoundTrip(req *http.Request) (*http.Response, error) {
-	req = req.Clone(req.Context())
-	req.Header.Set(fromHeader, s.self)
-	return s.next.RoundTrip(req)
+func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
+	req.Header.Set(fromHeader, p.self)
+	if req.URL.Path == trunk.Path {
+		return p.upgrade.Do(req)
+	}
+	return p.calls.Do(req)
 }

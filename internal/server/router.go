@@ -6,12 +6,9 @@ package server
 import (
 	"context"
 	"errors"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -27,8 +24,6 @@ const (
 	// fromHeader names the node that sent a call. Such a call is never
 	// relayed again, so stale hints cannot make it go round.
 	fromHeader = "Tidemark-From"
-	// elsewhereHeader marks the error of a node that does not lead the shard.
-	elsewhereHeader = "Tidemark-Elsewhere"
 
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
@@ -47,7 +42,7 @@ type Router struct {
 	config     config.Node
 	repository ids.Repository
 	engine     engine.Engine
-	client     *http.Client
+	client     *peerClient
 
 	local  [ids.MaxShards]atomic.Pointer[Local]
 	listed atomic.Int32 // shard 0 has listed at least this many
@@ -120,11 +115,7 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 			cause = err
 		}
 		if c.relayed(ctx) || time.Since(began) > leaderWait || !clock.Sleep(ctx, lookAgain) {
-			err := api.Errorf(api.Unavailable, "shard %d has no leader that this node can reach (%v); retry with the same token", id, cause)
-			if ce, ok := errors.AsType[*connect.Error](err); ok {
-				ce.Meta().Set(elsewhereHeader, "true")
-			}
-			return nil, err
+			return nil, api.Elsewhere("shard %d has no leader that this node can reach (%v); retry with the same token", id, cause)
 		}
 	}
 }
@@ -149,21 +140,15 @@ func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, le
 
 // answered reports whether a peer's reply is that of the shard.
 func answered(err error) bool {
-	if _, stated := api.StatedReason(err); !stated {
-		return err == nil
-	}
-	ce, _ := errors.AsType[*connect.Error](err)
-	return ce.Meta().Get(elsewhereHeader) == ""
+	_, stated := api.StatedReason(err)
+	return err == nil || stated && !api.IsElsewhere(err)
 }
 
-func (c calls) relayed(ctx context.Context) bool {
-	info, ok := connect.CallInfoForHandlerContext(ctx)
-	return c.inbound && ok && info.RequestHeader().Get(fromHeader) != ""
-}
+func (c calls) relayed(ctx context.Context) bool { return c.inbound && originOf(ctx).fromPeer }
 
 func (c calls) nameLeader(ctx context.Context, leader string) {
-	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && c.inbound {
-		info.ResponseHeader().Set(api.LeaderHeader, leader)
+	if c.inbound {
+		originOf(ctx).relayedTo = leader
 	}
 }
 

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+const (
+	// maxCalls bounds the calls in progress, and so the node's memory.
+	maxCalls = 16384
+	// callTimeout ends a call whose client would wait for ever.
+	callTimeout = 20 * time.Second
+)
+
+// A door is what every call comes in by, as an HTTP request or on a trunk. It
+// bounds the number and the length of calls, and times them.
+type door struct {
+	inProgress atomic.Int64
+	latency    *prometheus.HistogramVec
+}
+
+func newDoor() *door {
+	return &door{latency: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tidemark_call_seconds",
+		Help:    "How long calls took, by method and by the reason of their error.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
+	}, []string{"method", "reason"})}
+}
+
+// An origin is the context of a call that came in by the door.
+type origin struct {
+	context.Context
+	fromPeer  bool
+	relayedTo string
+}
+
+type originKey struct{}
+
+func (o *origin) Value(key any) any {
+	if key == (originKey{}) {
+		return o
+	}
+	return o.Context.Value(key)
+}
+
+func originOf(ctx context.Context) *origin { return ctx.Value(originKey{}).(*origin) }
+
+// admit is a trunk.Wrapper.
+func (d *door) admit(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error) {
+	began := time.Now()
+	defer func() {
+		d.inProgress.Add(-1)
+		d.latency.WithLabelValues(path.Base(procedure), string(api.ReasonOf(err))).Observe(time.Since(began).Seconds())
+	}()
+	if d.inProgress.Add(1) > maxCalls {
+		return "", api.Errorf(api.Overloaded, "this node has too many calls in progress; back off and retry with the same token")
+	}
+	if procedure != api.AdminServiceCheckProcedure && procedure != api.AdminServiceDryRunMarkProcedure {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+	}
+	o := &origin{Context: ctx, fromPeer: header.Get(fromHeader) != ""}
+	err = call(o)
+	return o.relayedTo, err
+}
+
+func (d *door) intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (reply connect.AnyResponse, err error) {
+		leader, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
+			reply, err = next(ctx, req)
+			return err
+		})
+		if info, ok := connect.CallInfoForHandlerContext(ctx); ok && leader != "" {
+			info.ResponseHeader().Set(api.LeaderHeader, leader)
+		}
+		return reply, err
+	}
+}

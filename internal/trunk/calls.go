@@ -1,0 +1,39 @@
+package trunk
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
+}
+
+func (c *Client) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return call(ctx, c, release, req, c.RepositoryServiceClient.Release)
+}
+
+func (c *Client) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	return call(ctx, c, addLayers, req, c.RepositoryServiceClient.AddLayers)
+}
+
+func (c *Client) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
+	return call(ctx, c, publish, req, c.RepositoryServiceClient.Publish)
+}
+
+func (c *Client) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	return call(ctx, c, deleteSnapshot, req, c.RepositoryServiceClient.DeleteSnapshot)
+}
+
+func (c *Client) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	return call(ctx, c, addForwarded, req, c.PeerServiceClient.AddForwarded)
+}
+
+func (c *Client) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	return call(ctx, c, pinForLink, req, c.PeerServiceClient.PinForLink)
+}
+
+func (c *Client) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return call(ctx, c, releaseLink, req, c.PeerServiceClient.ReleaseLink)
+}

@@ -1,0 +1,245 @@
+package trunk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+const (
+	// A trunk on which calls wait is pinged after one quiet tick, and given up
+	// after maxQuiet. One on which none wait sends nothing.
+	tick     = 500 * time.Millisecond
+	maxQuiet = 5
+
+	dialTimeout = 3 * time.Second
+	// After a dial fails, calls are made the plain way for a while. That is
+	// longer if something answered, such as a proxy that allows no upgrades.
+	restAfterFailure, restAfterRefusal = 250 * time.Millisecond, 10 * time.Second
+)
+
+var (
+	errSilent  = errors.New("the node does not answer pings")
+	errRefused = errors.New("the upgrade was refused")
+	errClosed  = errors.New("the client is closed")
+)
+
+// A Client makes calls to one node: the busy ones on a trunk whenever it has
+// one, and the rest the plain way. No call waits for a dial.
+type Client struct {
+	api.RepositoryServiceClient
+	api.AdminServiceClient
+	api.PeerServiceClient
+	url  string
+	http connect.HTTPClient
+
+	current atomic.Pointer[trunk]
+	mu      sync.Mutex
+	dialing bool // or resting after it
+	closed  bool
+}
+
+// NewClient returns a client for the node at url. For a trunk, httpClient must
+// speak HTTP/1.1.
+func NewClient(url string, httpClient connect.HTTPClient) *Client {
+	noGzip := connect.WithAcceptCompression("gzip", nil, nil)
+	return &Client{
+		RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip),
+		AdminServiceClient:      api.NewAdminServiceClient(httpClient, url, noGzip),
+		PeerServiceClient:       api.NewPeerServiceClient(httpClient, url, noGzip),
+		url:                     url,
+		http:                    httpClient,
+	}
+}
+
+// Close ends the trunk, and the calls on it.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	if t := c.current.Swap(nil); t != nil {
+		t.end(errClosed)
+	}
+}
+
+// A Listener is a call's context that wants to know of a relay, as
+// api.LeaderHeader would tell it.
+type Listener interface {
+	RelayedTo(leader string)
+}
+
+func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
+	t := c.current.Load()
+	if t == nil {
+		c.startDial()
+		return plain(ctx, req)
+	}
+	number, answer := t.expect()
+	if t.send(number, method, nil, any(req).(proto.Message)) != nil {
+		t.forget(number)
+		return plain(ctx, req) // which will say what is wrong with the request
+	}
+	select {
+	case f := <-answer:
+		defer f.done()
+		reply := new(Reply)
+		if err := decodeReply(ctx, f, any(reply).(proto.Message)); err != nil {
+			return nil, err
+		}
+		return reply, nil
+	case <-t.ended:
+		return nil, fmt.Errorf("the trunk to %s has ended: %w", c.url, t.err)
+	case <-ctx.Done():
+		t.forget(number)
+		return nil, ctx.Err()
+	}
+}
+
+func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
+	payload := *f.payload
+	if len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
+		return io.ErrUnexpectedEOF
+	}
+	leader, body := payload[2:2+int(be.Uint16(payload))], payload[2+int(be.Uint16(payload)):]
+	if listener, ok := ctx.(Listener); ok && len(leader) > 0 {
+		listener.RelayedTo(string(leader))
+	}
+	if f.kind == succeeded {
+		return proto.Unmarshal(body, reply)
+	}
+	reason, message, _ := strings.Cut(string(body), ": ")
+	if f.kind == failedElsewhere {
+		return api.Elsewhere("%s", message)
+	}
+	return api.Errorf(api.Reason(reason), "%s", message)
+}
+
+func (c *Client) startDial() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dialing || c.closed {
+		return
+	}
+	c.dialing = true
+	go func() {
+		if err := c.connect(); errors.Is(err, errRefused) {
+			time.Sleep(restAfterRefusal)
+		} else if err != nil {
+			time.Sleep(restAfterFailure)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.dialing = false
+	}()
+}
+
+// connect dials, and then reads replies for as long as the trunk lasts.
+func (c *Client) connect() error {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel() // an upgraded connection outlives its request's context
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+Path, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", protocol)
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	conn, ok := resp.Body.(io.ReadWriteCloser)
+	if !ok || resp.StatusCode != http.StatusSwitchingProtocols {
+		if resp.Body.Close(); resp.StatusCode >= http.StatusInternalServerError {
+			return errors.New(resp.Status)
+		}
+		return errRefused
+	}
+	t := &trunk{line: newLine(conn, conn), waiting: map[uint32]chan frame{}}
+	c.mu.Lock()
+	if c.current.Store(t); c.closed {
+		t.end(errClosed)
+	}
+	c.mu.Unlock()
+	go t.watch()
+	err = t.deliver()
+	c.current.Store(nil)
+	t.end(err)
+	return nil
+}
+
+// A trunk is the client's end of a line.
+type trunk struct {
+	*line
+	quiet atomic.Int32 // ticks for which calls have waited and nothing has come
+
+	calls   sync.Mutex
+	last    uint32
+	waiting map[uint32]chan frame
+}
+
+func (t *trunk) expect() (uint32, chan frame) {
+	answer := make(chan frame, 1)
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	t.last++
+	t.waiting[t.last] = answer
+	return t.last, answer
+}
+
+// forget returns the channel of a call that still waited, or nil.
+func (t *trunk) forget(number uint32) chan frame {
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	answer := t.waiting[number]
+	delete(t.waiting, number)
+	return answer
+}
+
+func (t *trunk) deliver() error {
+	for {
+		f, err := t.read()
+		if err != nil {
+			return err
+		}
+		t.quiet.Store(0)
+		if answer := t.forget(f.call); answer != nil {
+			answer <- f
+		}
+	}
+}
+
+// watch ends a trunk that a partition has left dead. TCP would take minutes.
+func (t *trunk) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-t.ended:
+			return
+		}
+		t.calls.Lock()
+		idle := len(t.waiting) == 0
+		t.calls.Unlock()
+		// Callers may give up before a tick, so only a reply ends a silence.
+		if idle && t.quiet.Load() == 0 {
+			continue
+		}
+		if t.quiet.Add(1) > maxQuiet {
+			t.end(errSilent)
+		} else if number, _ := t.expect(); t.send(number, ping, nil, nil) != nil {
+			t.end(errSilent)
+		}
+	}
+}

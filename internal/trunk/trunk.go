@@ -1,0 +1,177 @@
+// Package trunk carries the API's busiest calls, many at a time, on one
+// upgraded HTTP connection. Their messages and meanings are unchanged. An HTTP
+// request costs several times the CPU of the pin that it carries, most of it in
+// headers and system calls (journal/trunk.md); here there are no headers, and
+// frames that are ready together share one write.
+package trunk
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Path is where a node accepts trunks.
+const Path = "/trunk"
+
+// protocol changes with the frames or the numbers of the methods. A client
+// that is refused uses plain calls.
+const protocol = "tidemark-trunk/1"
+
+// A frame is the size of its payload, the number of its call, a kind, and the payload.
+const headerSize = 4 + 4 + 1
+
+// From the client, the kind is a method, and the payload its request.
+const (
+	ping byte = iota
+	pin
+	release
+	addLayers
+	publish
+	deleteSnapshot
+	addForwarded
+	pinForLink
+	releaseLink
+	methods
+)
+
+// From the node, the payload is the size of the leader's URL in two bytes,
+// that URL if the call was relayed, and a reply or an error's message.
+const (
+	succeeded byte = iota
+	failed
+	failedElsewhere // the node does not lead the shard
+)
+
+const (
+	maxPayload = 1 << 20
+	// maxUnsent ends a connection whose other end has stopped reading.
+	maxUnsent  = 64 << 20
+	bufferSize = 64 << 10
+)
+
+var (
+	be = binary.BigEndian
+
+	errTooLarge = errors.New("the message is too large for a trunk")
+	errClogged  = errors.New("the other end of the trunk does not read")
+)
+
+// A line is a connection that many goroutines write frames to, and one reads.
+type line struct {
+	conn   io.ReadWriteCloser
+	reader *bufio.Reader
+	ready  chan struct{}
+	ended  chan struct{}
+
+	mu     sync.Mutex
+	unsent []byte
+	err    error // why it ended
+}
+
+func newLine(conn io.ReadWriteCloser, reader io.Reader) *line {
+	l := &line{conn: conn, reader: bufio.NewReaderSize(reader, bufferSize), ready: make(chan struct{}, 1), ended: make(chan struct{})}
+	go l.write()
+	return l
+}
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// send queues a frame whose payload is prefix and then m, which may be nil.
+// It fails only if the frame cannot be made.
+func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) error {
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	frame, err := proto.MarshalOptions{}.MarshalAppend(append(append((*buffer)[:0], make([]byte, headerSize)...), prefix...), m)
+	if err != nil {
+		return err
+	}
+	if len(frame) > headerSize+maxPayload {
+		return errTooLarge
+	}
+	*buffer = frame
+	be.PutUint32(frame, uint32(len(frame)-headerSize))
+	be.PutUint32(frame[4:], call)
+	frame[8] = kind
+
+	l.mu.Lock()
+	first, clogged := len(l.unsent) == 0, len(l.unsent) > maxUnsent
+	if l.err == nil {
+		l.unsent = append(l.unsent, frame...)
+	}
+	l.mu.Unlock()
+	if clogged {
+		l.end(errClogged)
+	} else if first {
+		select {
+		case l.ready <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+func (l *line) write() {
+	var batch []byte
+	for {
+		select {
+		case <-l.ready:
+		case <-l.ended:
+			return
+		}
+		runtime.Gosched() // a commit wakes many callers, so let the rest add their frames
+		if cap(batch) > maxPayload {
+			batch = nil
+		}
+		l.mu.Lock()
+		batch, l.unsent = l.unsent, batch[:0]
+		l.mu.Unlock()
+		if _, err := l.conn.Write(batch); err != nil {
+			l.end(err)
+		}
+	}
+}
+
+// A frame's payload is borrowed from scratch, until done.
+type frame struct {
+	call    uint32
+	kind    byte
+	payload *[]byte
+}
+
+func (f frame) done() { scratch.Put(f.payload) }
+
+func (l *line) read() (frame, error) {
+	header, err := l.reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	size, f := int(be.Uint32(header)), frame{call: be.Uint32(header[4:]), kind: header[8]}
+	if size > maxPayload {
+		return frame{}, errTooLarge
+	}
+	_, _ = l.reader.Discard(headerSize) // it has just been peeked at
+	f.payload = scratch.Get().(*[]byte)
+	*f.payload = slices.Grow((*f.payload)[:0], size)[:size]
+	_, err = io.ReadFull(l.reader, *f.payload)
+	return f, err
+}
+
+func (l *line) end(err error) {
+	l.mu.Lock()
+	first := l.err == nil
+	if first {
+		l.err, l.unsent = err, nil
+	}
+	l.mu.Unlock()
+	if first {
+		close(l.ended)
+		l.conn.Close()
+	}
+}
