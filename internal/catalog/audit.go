@@ -82,6 +82,12 @@ func (v *View) auditLayer(l Layer) string {
 	case l.depth != parent.depth+1:
 		return fmt.Sprintf("%v has the wrong depth", l.ID)
 	}
+	// Timing can break a chain that is read outside the order, so these reads
+	// get a view of their own.
+	again, check := Layer{ID: l.ID, depth: l.depth}, NewView(v.shard, v.rows)
+	if check.cover(&again, parent); l.State.usable() && (again.above != l.above || again.skip != l.skip) {
+		return fmt.Sprintf("%v has wrong copies of its ancestors", l.ID)
+	}
 	return ""
 }
 

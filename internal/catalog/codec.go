@@ -1,6 +1,9 @@
 package catalog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A row lists its fields once, for both encoding and decoding, so that the
 // two cannot drift apart.
@@ -64,6 +67,21 @@ func (c *codec) text(v *string) {
 		*v = string(c.take(size))
 	} else {
 		c.data = append(c.data, *v...)
+	}
+}
+
+// commonKinds take one byte, and no allocation to read. Add to the end only.
+var commonKinds = []string{"memory", "disk", FillerName}
+
+func (c *codec) kind(v *string) {
+	code := slices.Index(commonKinds, *v) + 1
+	switch number(c, &code); {
+	case code == 0:
+		c.text(v)
+	case code < 0 || code > len(commonKinds):
+		c.damaged = true
+	case c.reading:
+		*v = commonKinds[code-1]
 	}
 }
 

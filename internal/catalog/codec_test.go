@@ -22,7 +22,7 @@ func FuzzRows(f *testing.F) {
 	parent := ids.Layer{Shard: 2, Serial: 7}
 	for _, r := range append(blankRows(),
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, keeps: 99, Spec: Spec{Kind: "disk", Size: 4096}},
-		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, isLink: true, above: []Layer{{ID: parent}}},
+		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, isLink: true, above: "copies", skip: 3},
 		&Snapshot{Namespace: "default", Labels: []Label{{"a", "b"}}},
 		&record{outcome: held, serial: 1, holder: 2, layer: 3},
 		&tombstones{layers: []uint64{1, 2}},

@@ -55,7 +55,7 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 }
 
 func (tx *Tx) condemn(l Layer) {
-	l.State, l.above = Condemned, nil
+	l.State, l.above = Condemned, ""
 	tx.putLayer(l)
 	if l.isLink {
 		tx.remove(linkToKey(l.Parent))

@@ -148,6 +148,7 @@ func (tx *Tx) addChild(parent, l Layer) Layer {
 	if l.keeps != 0 {
 		tx.mark(childKey(l.keeps, l.ID.Serial))
 	}
+	tx.cover(&l, parent)
 	tx.putLayer(l)
 	tx.State.Counts.Layers++
 	tx.State.Counts.Bytes += l.Spec.Size

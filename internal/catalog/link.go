@@ -47,7 +47,7 @@ func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v is pending
 // A LinkAnswer is the final answer to a LinkPin. The zero value is no answer.
 type LinkAnswer struct {
 	Token      ids.Token
-	Chain      []Layer // if the hold is in force
+	Chain      []Entry // if the hold is in force
 	ParentGone bool
 }
 
@@ -96,7 +96,8 @@ func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (La
 	case link.token != answer.Token: // no answer yet, or one for a link that has died since
 		return Layer{}, NeedLink{LinkPin{parent, link.token}}
 	case len(answer.Chain) > 0:
-		link.State, link.above, link.depth = Sealed, answer.Chain, uint8(len(answer.Chain))
+		link.State, link.depth = Sealed, uint8(len(answer.Chain))
+		link.setCopies(answer.Chain)
 		tx.putLayer(link)
 		return link, nil
 	default: // its token has expired there

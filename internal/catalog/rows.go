@@ -25,7 +25,7 @@ type Spec struct {
 }
 
 func (s *Spec) fields(c *codec) {
-	c.text(&s.Kind)
+	c.kind(&s.Kind)
 	number(c, &s.Size)
 	c.fixed(s.SHA256[:])
 }
@@ -42,24 +42,32 @@ type Layer struct {
 	keeps uint64 // the row that this one is a child of: its parent, or a link to it
 	stray bool   // adopted from the bucket; it keeps nothing
 
+	// Copies of ancestors, and the row that has those above them; see chain.go.
+	// A live link has its whole chain here.
+	above string
+	skip  uint64
+
 	// A link stands in for its Parent, which is on another shard.
 	isLink bool
 	token  ids.Token // of its pin there
 	born   int64     // the horizon when it was made
-	above  []Layer   // once it is live: the chain down to Parent
 }
 
 // fields needs the ID to be set, because rows refer to older rows by distance.
 func (l *Layer) fields(c *codec) {
-	child := l.keeps != 0
+	child, copies, skips := l.keeps != 0, l.above != "", l.skip != 0
 	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
 	number(c, &l.State)
-	c.flags(&l.isLink, &l.Filler, &l.stray, &child, &foreign)
+	c.flags(&l.isLink, &l.Filler, &l.stray, &child, &foreign, &copies, &skips)
 	number(c, &l.depth)
 	if child {
-		distance := l.ID.Serial - l.keeps
-		number(c, &distance)
-		l.keeps = l.ID.Serial - distance
+		older(c, l.ID.Serial, &l.keeps)
+	}
+	if skips {
+		older(c, l.ID.Serial, &l.skip)
+	}
+	if copies {
+		c.text(&l.above)
 	}
 	if foreign {
 		layerID(&l.Parent, c)
@@ -72,13 +80,13 @@ func (l *Layer) fields(c *codec) {
 	}
 	c.fixed(l.token[:])
 	number(c, &l.born)
-	list(c, &l.above, copiedLayer)
 }
 
-// copiedLayer has the fields of a layer that never change.
-func copiedLayer(l *Layer, c *codec) {
-	layerID(&l.ID, c)
-	l.Spec.fields(c)
+// older codes a serial by its distance from a later one.
+func older(c *codec, later uint64, serial *uint64) {
+	distance := later - *serial
+	number(c, &distance)
+	*serial = later - distance
 }
 
 func layerID(id *ids.Layer, c *codec) {
@@ -104,9 +112,8 @@ type Snapshot struct {
 
 func (s *Snapshot) fields(c *codec) {
 	c.flags(&s.Deleted)
-	distance := s.ID.Serial - s.Head.Serial
-	number(c, &distance)
-	s.Head = ids.Layer{Shard: s.ID.Shard, Serial: s.ID.Serial - distance}
+	s.Head.Shard = s.ID.Shard
+	older(c, s.ID.Serial, &s.Head.Serial)
 	c.fixed(s.token[:])
 	c.text(&s.Namespace)
 	list(c, &s.Labels, func(l *Label, c *codec) {

@@ -110,35 +110,6 @@ func (v *View) sealed(id ids.Layer) (Layer, error) {
 	return l, err
 }
 
-// Chain reads the chain that ends in a referenced layer, root first.
-func (v *View) Chain(head ids.Layer) []Layer {
-	var chain []Layer
-	for serial := head.Serial; serial != 0; {
-		l, found := v.row(serial)
-		if !found || !l.State.usable() || len(chain) > MaxDepth {
-			v.fail(fmt.Errorf("the chain of %v is broken at %v", head, v.layerID(serial)))
-			return nil
-		}
-		if l.isLink {
-			slices.Reverse(chain)
-			return append(restore(l.above), chain...)
-		}
-		chain, serial = append(chain, l), l.keeps
-	}
-	slices.Reverse(chain)
-	return chain
-}
-
-// restore fills in what a copy of a sealed chain leaves out.
-func restore(chain []Layer) []Layer {
-	for i := range chain {
-		if chain[i].State = Sealed; i > 0 {
-			chain[i].Parent = chain[i-1].ID
-		}
-	}
-	return chain
-}
-
 // Unsealed reads a layer and its ancestors for as long as they are open,
 // oldest first. They are all on this shard, because links are to sealed layers.
 func (v *View) Unsealed(head ids.Layer) []Layer {

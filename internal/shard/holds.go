@@ -23,22 +23,23 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 }
 
 func (s *Shard) pin(ctx context.Context, holder string, sign bool, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
-	type pinned struct {
-		hold  catalog.Hold
-		chain []catalog.Layer
-	}
-	p, err := decide(ctx, s, func(tx *catalog.Tx) (p pinned, err error) {
-		if p.hold, err = grant(tx); err == nil && !p.hold.Released {
-			p.chain = tx.Chain(p.hold.Layer)
-		}
-		return p, err
-	})
+	hold, err := decide(ctx, s, grant)
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.PinResponse{Hold: holdReply(p.hold, holder), Chain: s.layersReply(p.chain)}
-	if sign {
-		err = presign(reply.Chain, p.chain, catalog.Sealed, s.Store.PresignGet)
+	reply := &api.PinResponse{Hold: holdReply(hold, holder)}
+	if hold.Released {
+		return reply, nil
+	}
+	// The hold keeps the chain, and chains never change, so it is read outside
+	// the order. That fails only if the hold has just ended, as a retry will say.
+	view := s.Arbiter.Committed()
+	chain := sealedLayers(view.Chain(hold.Layer))
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	if reply.Chain = s.layersReply(chain); sign {
+		err = presign(reply.Chain, chain, catalog.Sealed, s.Store.PresignGet)
 	}
 	return reply, err
 }

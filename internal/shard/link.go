@@ -59,7 +59,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 	}
 	f := newForm("chain")
 	for _, l := range pinned.Chain {
-		answer.Chain = append(answer.Chain, catalog.Layer{
+		answer.Chain = append(answer.Chain, catalog.Entry{
 			ID:   field(f, "id", l.Id, ids.ParseLayer),
 			Spec: f.specs([]*api.LayerSpec{l.Spec})[0],
 		})

@@ -29,6 +29,17 @@ func (s *Shard) layersReply(layers []catalog.Layer) []*api.Layer {
 	return replies
 }
 
+// sealedLayers fills in what a chain's entries leave out.
+func sealedLayers(chain []catalog.Entry) []catalog.Layer {
+	layers := make([]catalog.Layer, len(chain))
+	for i, e := range chain {
+		if layers[i] = (catalog.Layer{ID: e.ID, Spec: e.Spec, State: catalog.Sealed}); i > 0 {
+			layers[i].Parent = chain[i-1].ID
+		}
+	}
+	return layers
+}
+
 // presign adds a transfer to the reply for each layer in a state.
 func presign(replies []*api.Layer, layers []catalog.Layer, state catalog.LayerState, sign func(catalog.Layer) (store.Transfer, error)) error {
 	for i, l := range layers {

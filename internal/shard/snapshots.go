@@ -48,7 +48,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	}
 	type whole struct {
 		snapshot catalog.Snapshot
-		chain    []catalog.Layer
+		chain    []catalog.Entry
 	}
 	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
 		if w.snapshot, err = tx.Snapshot(id); err == nil {
@@ -59,7 +59,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(w.chain)}, nil
+	return &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}, nil
 }
 
 // ListShardSnapshots lists a namespace's snapshots on this shard.

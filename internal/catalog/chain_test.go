@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// diskRows are Rows with no arbiter, which count their point reads.
+type diskRows struct {
+	db    *pebble.DB
+	reads int
+}
+
+func newDiskRows(t testing.TB) *diskRows {
+	opts := &pebble.Options{DisableWAL: true, CacheSize: 32 << 20, FormatMajorVersion: pebble.FormatNewest}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(t.TempDir(), opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return &diskRows{db: db}
+}
+
+func (r *diskRows) Put(key, value []byte) { _ = r.db.Set(key, value, pebble.NoSync) }
+func (r *diskRows) Delete(key []byte)     { _ = r.db.Delete(key, pebble.NoSync) }
+
+func (r *diskRows) Scan([]byte, []byte, func(key, value []byte) bool) error {
+	return errors.ErrUnsupported
+}
+
+func (r *diskRows) Get(key []byte) ([]byte, bool, error) {
+	r.reads++
+	value, closer, err := r.db.Get(key)
+	if err != nil {
+		return nil, false, nil
+	}
+	return bytes.Clone(value), true, closer.Close()
+}
+
+func randomSpec() Spec {
+	s := Spec{Kind: []string{"memory", "disk", "other"}[rand.N(3)], Size: rand.N[int64](1 << 25)}
+	for i := range s.SHA256 {
+		s.SHA256[i] = byte(rand.N(256))
+	}
+	return s
+}
+
+// TestChainsAtEveryDepthUnderEveryLink puts a link at each depth, because a
+// row's copies may end above it, at it or below it.
+func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
+	rows := newDiskRows(t)
+	tx := NewTx(rows, &State{nextSerial: 1000}, Env{Shard: 1})
+	for linkAt := range MaxDepth {
+		var want []Entry
+		var top Layer
+		for range linkAt {
+			want = append(want, Entry{ids.Layer{Shard: ids.Shard(rand.N(3)), Serial: 1 + rand.N[uint64](1<<40)}, randomSpec()})
+		}
+		if linkAt > 0 {
+			want[linkAt-1].ID.Shard = 2
+			pin := tx.newLink(ids.Token{}, want[linkAt-1].ID)
+			top, _ = tx.attach(ids.Token{}, pin.Parent, LinkAnswer{Token: pin.Token, Chain: want})
+		}
+		for len(want) < MaxDepth {
+			top = tx.addChild(top, Layer{State: Sealed, Spec: randomSpec()})
+			want, rows.reads = append(want, Entry{top.ID, top.Spec}), 0
+			if got := tx.Chain(top.ID); tx.Err() != nil || !slices.Equal(got, want) {
+				t.Fatalf("at depth %d, with a link at %d: error %v, chain %v", len(want), linkAt, tx.Err(), got)
+			}
+			if rows.reads > 8 {
+				t.Errorf("at depth %d, with a link at %d: %d reads", len(want), linkAt, rows.reads)
+			}
+		}
+	}
+}
+
+// BenchmarkChain reads random chains of a catalog that is several times the
+// size of its cache. Its lineages are interleaved, as those of a fleet are.
+func BenchmarkChain(b *testing.B) {
+	const layers, lineages = 3_000_000, 10_000
+	rows := newDiskRows(b)
+	tx := NewTx(rows, &State{nextSerial: 1}, Env{})
+	tops := make([]Layer, lineages)
+	for range layers {
+		top := &tops[rand.N(lineages)]
+		if top.depth >= 30+uint8(rand.N(31)) {
+			*top = Layer{}
+		}
+		*top = tx.addChild(*top, Layer{State: Sealed, Spec: randomSpec()})
+	}
+	if err := errors.Join(tx.Err(), rows.db.Compact(b.Context(), []byte{0}, []byte{255}, true)); err != nil {
+		b.Fatal(err)
+	}
+	rows.reads = 0
+	var depths int
+	for b.Loop() {
+		depths += len(tx.Chain(ids.Layer{Serial: 1 + rand.N[uint64](layers)}))
+	}
+	b.ReportMetric(float64(depths)/float64(b.N), "layers/op")
+	b.ReportMetric(float64(rows.reads)/float64(b.N), "reads/op")
+	b.ReportMetric(float64(rows.db.Metrics().Total().TablesSize)/layers, "B/layer")
+}
