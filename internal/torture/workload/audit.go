@@ -104,9 +104,10 @@ func (w *Workload) Audit(ctx context.Context, patience time.Duration) error {
 	return ctx.Err()
 }
 
+// each works on many items at once, since every call that goes to a lost machine takes seconds.
 func each[T any](items []T, do func(T)) {
 	var group errgroup.Group
-	group.SetLimit(16)
+	group.SetLimit(32)
 	for _, item := range items {
 		group.Go(func() error {
 			do(item)
@@ -116,25 +117,34 @@ func each[T any](items []T, do func(T)) {
 	_ = group.Wait() // nothing returns an error
 }
 
+// gather makes a listing for each item, and joins them.
+func gather[T any](items []T, list func(T) Answer) (all []history.Thing) {
+	var mu sync.Mutex
+	each(items, func(item T) {
+		things := list(item).Things
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, things...)
+	})
+	return all
+}
+
 // takeStock lists every snapshot and hold, once the fences have done their work.
 func (s *Session) takeStock(patience time.Duration) (snapshots, holds []history.Thing) {
-	for _, namespace := range namespaces {
-		snapshots = append(snapshots, s.Call(history.Event{Op: history.ListSnapshots, Name: namespace}).Things...)
+	hosts := []string{operatorName}
+	for i := range hostCount {
+		hosts = append(hosts, fmt.Sprint("host", i))
 	}
+	snapshots = gather(namespaces, func(name string) Answer { return s.Call(history.Event{Op: history.ListSnapshots, Name: name}) })
+	holders := gather(hosts, func(name string) Answer { return s.Call(history.Event{Op: history.ListHolders, Name: name}) })
 	waiting, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	for i := range hostCount + 1 {
-		name := fmt.Sprint("host", i)
-		if i == hostCount {
-			name = operatorName
-		}
-		for _, holder := range s.Call(history.Event{Op: history.ListHolders, Name: name}).Things {
-			list := history.Event{Op: history.ListHolds, Holder: holder.ID}
-			persist(waiting, func() bool { return !holder.Gone || len(s.Call(list).Things) == 0 })
-			list.Settled = true
-			holds = append(holds, s.Call(list).Things...)
-		}
-	}
+	holds = gather(holders, func(holder history.Thing) Answer {
+		list := history.Event{Op: history.ListHolds, Holder: holder.ID}
+		persist(waiting, func() bool { return !holder.Gone || len(s.Call(list).Things) == 0 })
+		list.Settled = true
+		return s.Call(list)
+	})
 	return snapshots, holds
 }
 
