@@ -34,3 +34,9 @@ Two things were slow but broke no promise. A lost DELETE reply cost a chain abou
 2. **`make test` runs the five cluster tests without the race detector.** With it, on two busy cores, the short run took 215 s and the deep chain 305 s, which does not fit. The tests themselves are the same, and `make hardship` runs them with it. T3 showed only with the race detector, so its fix was checked that way.
 
 One first attempt with the race detector, on two cores of a machine at load 150, I stopped after five minutes with no verdict. Almost no call was being answered.
+
+## Found on other machines
+
+**Seed 3 at 4d65c0f: a store could not restart**, because an outgoing connection had taken its port.
+A local cluster picked "free" ports below 32768 to stay clear of those, and that machine's range for
+outgoing connections began at 16384. It now reads the range from the kernel. No answer was wrong.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -22,7 +23,13 @@ func (held ports) take(port int) (int, error) {
 	}
 	// The kernel's own choice would be in the range that it also uses for
 	// outgoing connections, and one of those could keep a node from restarting.
-	const low, high = 10000, 32768
+	low, high := 10000, 32768
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		var first int
+		if _, err := fmt.Sscan(string(text), &first); err == nil && first > 4096 {
+			low, high = min(low, first/2), first
+		}
+	}
 	var err error
 	for range 1000 {
 		port = low + rand.IntN(high-low)
