@@ -136,6 +136,9 @@ func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string
 		d.publish = req
 	}
 	d.mu.Unlock()
+	if err := d.note.sending(req); err != nil {
+		return nil, err
+	}
 	resp, err := d.c.rpc.Publish(ctx, req)
 	if resp.GetSnapshot().GetDeleted() {
 		return nil, fmt.Errorf("%s: %w", resp.Snapshot.Id, ErrDeleted)

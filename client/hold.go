@@ -16,6 +16,7 @@ import (
 // held is what a Hold and a Draft share: a hold, its layers and their URLs.
 type held struct {
 	c        *Client
+	note     *note
 	hold     *api.Hold
 	layers   []*api.Layer
 	released atomic.Bool
@@ -34,7 +35,7 @@ func (h *held) Head() string { return h.hold.Layer }
 // carries on in the background, so there is no need to call it again.
 func (h *held) Release(ctx context.Context) error {
 	h.released.Store(true)
-	return h.c.release(ctx, h.hold.Id)
+	return h.c.release(ctx, h.note, h.hold.Id)
 }
 
 // A signer repeats the request that granted a hold, to get fresh URLs.
@@ -81,6 +82,9 @@ func (h *Hold) Chain() []*api.Layer { return h.layers }
 // Request returns the request that was granted, with its token. The caller
 // must not change it.
 func (h *Hold) Request() *api.PinRequest { return h.req }
+
+// Snapshot returns the ID of the snapshot that was pinned, or "" for a layer.
+func (h *Hold) Snapshot() string { return h.req.GetSnapshot() }
 
 // Read returns the verified bytes of Chain()[i].
 func (h *Hold) Read(ctx context.Context, i int) ([]byte, error) {

@@ -12,6 +12,9 @@ import (
 type Host struct {
 	c  *Client
 	id string
+
+	journal *Journal // may be nil
+	owner   string
 }
 
 // ID returns the holder's ID.
@@ -30,11 +33,12 @@ func (h *Host) PinLayer(ctx context.Context, layer string) (*Hold, error) {
 
 func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	req.Token, req.Holder = ids.NewToken().String(), h.id
-	resp, err := grant(ctx, h.c, h.c.rpc.Pin, req)
+	n := h.note(req.Token)
+	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
 	if err != nil {
 		return nil, err
 	}
-	return &Hold{held: held{c: h.c, hold: resp.Hold, layers: resp.Chain}, req: req}, nil
+	return &Hold{held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Chain}, req: req}, nil
 }
 
 // AddLayers stacks new layers on a parent layer, or starts a chain if parent
@@ -45,12 +49,13 @@ func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) 
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 	}
-	resp, err := grant(ctx, h.c, h.c.rpc.AddLayers, req)
+	n := h.note(req.Token)
+	resp, err := grant(ctx, h.c, n, h.c.rpc.AddLayers, req)
 	if err != nil {
 		return nil, err
 	}
 	return &Draft{
-		held: held{c: h.c, hold: resp.Hold, layers: resp.Layers, signed: resp.Layers},
+		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, signed: resp.Layers},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
 	}, nil
 }

@@ -16,7 +16,7 @@ type granted interface{ GetHold() *api.Hold }
 // grant sends a request for a hold. If the caller gives up first, the request
 // may have been granted, or may still be on its way. So it is repeated until
 // its answer is final, and the hold is released.
-func grant[Req any, Resp granted](ctx context.Context, c *Client, send func(context.Context, *Req) (Resp, error), req *Req) (Resp, error) {
+func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) (Resp, error) {
 	var none Resp
 	if err := ctx.Err(); err != nil {
 		return none, err
@@ -24,18 +24,31 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, send func(cont
 	if !c.owe() {
 		return none, ErrClosed
 	}
+	if err := n.sending(req); err != nil {
+		n.end()
+		c.paid()
+		return none, err
+	}
 	resp, err := send(ctx, req)
 	if api.ReasonOf(err).Retryable() {
+		n.unwanted()
 		go func() {
 			defer c.paid()
 			ctx := context.WithoutCancel(ctx) // Close ends it
 			if resp, err := send(ctx, req); err == nil && !resp.GetHold().GetReleased() {
-				_, _ = c.rpc.Release(ctx, &api.ReleaseRequest{Hold: resp.GetHold().GetId()})
+				_ = c.sendRelease(ctx, n, resp.GetHold().GetId())
+			} else if err == nil || grantedNothing(err) {
+				n.end()
 			}
 		}()
 		return none, err
 	}
-	c.paid()
+	defer c.paid()
+	if grantedNothing(err) || resp.GetHold().GetReleased() {
+		n.end()
+	} else if err != nil {
+		n.unwanted()
+	}
 	if resp.GetHold().GetReleased() {
 		return none, ErrReleased
 	}
@@ -43,20 +56,28 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, send func(cont
 }
 
 // release ends a hold, in the background if the caller gives up first.
-func (c *Client) release(ctx context.Context, hold string) error {
+func (c *Client) release(ctx context.Context, n *note, hold string) error {
+	n.unwanted()
 	if !c.owe() {
 		return ErrClosed
 	}
-	req := &api.ReleaseRequest{Hold: hold}
-	_, err := c.rpc.Release(ctx, req)
+	err := c.sendRelease(ctx, n, hold)
 	if api.ReasonOf(err).Retryable() {
 		go func() {
 			defer c.paid()
-			_, _ = c.rpc.Release(context.WithoutCancel(ctx), req)
+			_ = c.sendRelease(context.WithoutCancel(ctx), n, hold)
 		}()
 		return err
 	}
 	c.paid()
+	return err
+}
+
+func (c *Client) sendRelease(ctx context.Context, n *note, hold string) error {
+	_, err := c.rpc.Release(ctx, &api.ReleaseRequest{Hold: hold})
+	if err == nil {
+		n.end()
+	}
 	return err
 }
 

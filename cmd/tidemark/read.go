@@ -23,7 +23,11 @@ its size and SHA-256 are verified.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) error {
-		hold, err := r.host().PinLayer(ctx, args[0])
+		host, err := r.ownHost(ctx)
+		if err != nil {
+			return err
+		}
+		hold, err := host.PinLayer(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -34,7 +38,7 @@ its size and SHA-256 are verified.`,
 		r.layers(hold.Chain()[last])
 		return r.object(&api.GetLayerResponse{Layer: hold.Chain()[last]}, nil)
 	})
-	r.asHolder(cmd)
+	r.holdsWhileRunning(cmd)
 	root.AddCommand(cmd)
 }
 

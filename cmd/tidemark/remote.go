@@ -31,6 +31,7 @@ type remote struct {
 	clusterFile string
 	timeout     time.Duration
 	holder      string
+	journal     *client.Journal // set by ownHost
 	yes         bool
 }
 
@@ -54,7 +55,10 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		// After Ctrl-C too, so that a request which was cut short leaves no hold.
 		settle, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
-		return errors.Join(err, r.Close(settle))
+		if err = errors.Join(err, r.Close(settle)); r.journal != nil {
+			err = errors.Join(err, r.journal.Close())
+		}
+		return err
 	}
 	return r
 }

@@ -1,0 +1,236 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ledger"
+)
+
+// ErrJournalInUse means that a living process has the journal open.
+var ErrJournalInUse = ledger.ErrInUse
+
+// A Journal is a file in which requests for holds are written before they are
+// sent, so that the next process can find out what became of them. Listing a
+// holder's holds cannot do that: a request may still be on its way.
+type Journal struct {
+	c          *Client
+	repository string
+	ledger     *ledger.Ledger
+
+	recovering sync.Mutex
+	inherited  map[string][]byte // by token: what Recover has yet to deal with
+}
+
+// An entry is the journal's note of one hold.
+type entry struct {
+	Repository string `json:"repository"`
+	Owner      string `json:"owner,omitempty"`
+	Unwanted   bool   `json:"unwanted,omitempty"` // the caller has let go of it
+
+	// The requests, in protobuf. There is a Pin or an AddLayers.
+	Pin       []byte `json:"pin,omitempty"`
+	AddLayers []byte `json:"add_layers,omitempty"`
+	Publish   []byte `json:"publish,omitempty"`
+}
+
+// OpenJournal opens a journal, or starts one. Call Recover next.
+func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error) {
+	topology, err := c.rpc.GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return nil, err
+	}
+	l, err := ledger.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("opening the journal: %w", err)
+	}
+	return &Journal{c: c, repository: topology.Repository, ledger: l, inherited: l.Entries()}, nil
+}
+
+// Close unlocks the journal, and removes its file if no hold is left in it.
+// Close the Client first, so that the releases under way are noted.
+func (j *Journal) Close() error { return j.ledger.Close() }
+
+// Journalled returns the same holder, with its requests written to j first.
+// The owner says what they are for, such as a VM's name; Recover asks about it.
+func (h *Host) Journalled(j *Journal, owner string) *Host {
+	return &Host{c: h.c, id: h.id, journal: j, owner: owner}
+}
+
+// A Kept is a hold that Recover found and kept. It has a Hold or a Draft. Such
+// a Draft has lost its sources, so it can be published only if its uploads
+// had finished.
+type Kept struct {
+	Owner string
+	Hold  *Hold
+	Draft *Draft
+}
+
+// Recover deals with the holds that earlier processes left in the journal. It
+// returns those whose owner is still running, oldest first, and releases the
+// rest; a nil running releases all. Each request is repeated under its token
+// until its answer is final, so a copy that arrives later grants nothing.
+//
+// If some fail, it returns the others too, and may be called again for the rest.
+func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
+	j.recovering.Lock()
+	defer j.recovering.Unlock()
+	tokens := slices.Sorted(maps.Keys(j.inherited))
+	found, failures := make([]*Kept, len(tokens)), make([]error, len(tokens))
+	var group errgroup.Group
+	group.SetLimit(64)
+	for i, token := range tokens {
+		n := &note{j: j, token: token}
+		if failures[i] = json.Unmarshal(j.inherited[token], &n.entry); failures[i] == nil {
+			keep := !n.entry.Unwanted && running != nil && running(n.entry.Owner)
+			group.Go(func() error {
+				found[i], failures[i] = n.recover(ctx, keep)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // the errors are in failures
+	var kept []Kept
+	for i, token := range tokens {
+		if failures[i] == nil {
+			delete(j.inherited, token)
+		}
+		if found[i] != nil {
+			kept = append(kept, *found[i])
+		}
+	}
+	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
+		return kept, fmt.Errorf("%d requests in the journal are not settled: %w", len(j.inherited), failures[i])
+	}
+	return kept, nil
+}
+
+// A note is the way to one entry. That of a Host with no journal is nil, and
+// does nothing.
+type note struct {
+	j     *Journal
+	token string
+
+	mu    sync.Mutex
+	entry entry
+	ended bool
+}
+
+func (h *Host) note(token string) *note {
+	if h.journal == nil {
+		return nil
+	}
+	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Owner: h.owner}}
+}
+
+func (n *note) update(change func(*entry)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.ended {
+		change(&n.entry)
+		line, _ := json.Marshal(n.entry) // it has only strings and bytes
+		n.j.ledger.Set(n.token, line)
+	}
+}
+
+// sending makes a request durable. It must not be sent if that fails.
+func (n *note) sending(req any) error {
+	if n == nil {
+		return nil
+	}
+	data, err := proto.Marshal(req.(proto.Message))
+	if err != nil {
+		return fmt.Errorf("%w: %v", api.InvalidArgument, err)
+	}
+	n.update(func(e *entry) {
+		switch req.(type) {
+		case *api.PinRequest:
+			e.Pin = data
+		case *api.AddLayersRequest:
+			e.AddLayers = data
+		case *api.PublishRequest:
+			e.Publish = data
+		}
+	})
+	if err := n.j.ledger.Sync(); err != nil {
+		return fmt.Errorf("the request was not sent, because the journal cannot be written: %w", err)
+	}
+	return nil
+}
+
+// unwanted and end need no sync. If one is lost, Recover only has more to ask.
+func (n *note) unwanted() {
+	if n != nil {
+		n.update(func(e *entry) { e.Unwanted = true })
+	}
+}
+
+func (n *note) end() {
+	if n == nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ended = true
+	n.j.ledger.Set(n.token, nil)
+}
+
+// recover returns nil if there is no hold, or no longer is.
+func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
+	if n.entry.Repository != n.j.repository {
+		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
+	}
+	kept, h, err := n.repeat(ctx)
+	switch {
+	case err == nil && h.hold.GetReleased(), grantedNothing(err):
+		n.end()
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case keep:
+		return kept, nil
+	}
+	return nil, h.Release(ctx)
+}
+
+// grantedNothing reports whether err is the final answer to a token. An error
+// of authentication, say, is not: the hold may be there all the same.
+func grantedNothing(err error) bool {
+	reason := api.ReasonOf(err)
+	return err != nil && !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
+}
+
+func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
+	c, kept := n.j.c, &Kept{Owner: n.entry.Owner}
+	if n.entry.Pin != nil {
+		req := &api.PinRequest{}
+		if err := proto.Unmarshal(n.entry.Pin, req); err != nil {
+			return nil, nil, err
+		}
+		resp, err := c.rpc.Pin(ctx, req)
+		kept.Hold = &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain()}, req: req}
+		return kept, &kept.Hold.held, err
+	}
+	req, publish := &api.AddLayersRequest{}, &api.PublishRequest{}
+	if err := errors.Join(proto.Unmarshal(n.entry.AddLayers, req), proto.Unmarshal(n.entry.Publish, publish)); err != nil {
+		return nil, nil, err
+	}
+	resp, err := c.rpc.AddLayers(ctx, req)
+	kept.Draft = &Draft{
+		held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetLayers()},
+		req:  req, uploaded: slices.Repeat([]bool{true}, len(req.Layers)),
+	}
+	if n.entry.Publish != nil {
+		kept.Draft.publish = publish
+	}
+	return kept, &kept.Draft.held, err
+}
