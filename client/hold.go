@@ -22,7 +22,8 @@ type held struct {
 	released atomic.Bool
 
 	signing sync.Mutex
-	signed  []*api.Layer // the layers again, with their latest URLs
+	signed  []*api.Layer  // the layers again, with their latest URLs
+	asking  chan struct{} // not nil while a node is asked for URLs; closed after
 }
 
 // ID returns the hold's ID.
@@ -44,17 +45,43 @@ type signer func(context.Context) (*api.Hold, []*api.Layer, error)
 // transfer returns a URL for layer i other than the stale one, which may be
 // nil. One request renews the URLs of all layers.
 func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign signer) (*api.Transfer, error) {
-	h.signing.Lock()
-	signed := h.signed
-	h.signing.Unlock()
-	if h.released.Load() {
-		return nil, ErrReleased
+	for {
+		if h.released.Load() {
+			return nil, ErrReleased
+		}
+		h.signing.Lock()
+		signed, asking := h.signed, h.asking
+		fresh := signed != nil && signed[i].Transfer != stale
+		if !fresh && asking == nil {
+			h.asking = make(chan struct{})
+		}
+		h.signing.Unlock()
+		switch {
+		case fresh:
+			return signed[i].Transfer, nil
+		case asking == nil:
+			signed, err := h.renew(ctx, sign)
+			if err != nil {
+				return nil, err
+			}
+			return signed[i].Transfer, nil
+		}
+		// If the caller who asks gives up, the next one asks under its own context.
+		select {
+		case <-asking:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: gave up waiting for URLs (%w)", api.Unavailable, ctx.Err())
+		}
 	}
-	if signed != nil && signed[i].Transfer != stale {
-		return signed[i].Transfer, nil
-	}
-	// No lock is held here, so that each caller is bound by its own context only.
+}
+
+// renew asks a node for URLs, and then wakes the callers who wait for them.
+func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
 	hold, signed, err := sign(ctx)
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	close(h.asking)
+	h.asking = nil
 	switch {
 	case err != nil:
 		return nil, err
@@ -64,10 +91,8 @@ func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign si
 	case len(signed) != len(h.layers):
 		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(signed))
 	}
-	h.signing.Lock()
 	h.signed = signed
-	h.signing.Unlock()
-	return signed[i].Transfer, nil
+	return signed, nil
 }
 
 // A Hold keeps every byte of a chain in the store until it is released.

@@ -183,27 +183,17 @@ func (d *download) Write(p []byte) (n int, err error) {
 }
 
 func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
-	if t == nil {
-		return errors.New("the node gave no URL for it")
+	var rest string
+	if d.done > 0 {
+		rest = fmt.Sprintf("bytes=%d-", d.done)
 	}
-	req, err := storeRequest(ctx, http.MethodGet, t)
+	resp, err := get(ctx, store, t, rest)
 	if err != nil {
 		return err
 	}
-	if d.done > 0 {
-		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.done))
-	}
-	resp, err := store.Do(req)
-	if err != nil {
-		return again{withoutURL(err)}
-	}
 	defer resp.Body.Close()
-	switch resp.StatusCode {
-	case http.StatusOK: // from the start, even if a range was asked for
+	if resp.StatusCode == http.StatusOK { // from the start, even if a range was asked for
 		_, err = io.CopyN(io.Discard, resp.Body, d.done)
-	case http.StatusPartialContent:
-	default:
-		return storeError(resp)
 	}
 	if err == nil {
 		// The limit lets one byte too many through, and keeps the buffer small.

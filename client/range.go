@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// ReadRange fills p from Chain()[i], starting at offset, and resumes where a
+// connection broke. The layer's checksum cannot vouch for a range, so the bytes
+// are not verified; package layer reads through this method and verifies them.
+func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	if i < 0 || i >= len(h.layers) || offset < 0 || offset > h.layers[i].Spec.Size-int64(len(p)) {
+		return fmt.Errorf("the chain has no %d bytes at offset %d of a layer with index %d", len(p), offset, i)
+	}
+	if len(p) == 0 {
+		return nil
+	}
+	if err := h.move(ctx, i, h.sign, &span{p, offset, h.layers[i].Spec.Size}); err != nil {
+		return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+	}
+	return nil
+}
+
+// A span is a ranged GET. It shrinks as its bytes arrive.
+type span struct {
+	rest       []byte
+	offset     int64
+	objectSize int64
+}
+
+func (s *span) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
+	end := s.offset + int64(len(s.rest)) - 1
+	resp, err := get(ctx, store, t, fmt.Sprintf("bytes=%d-%d", s.offset, end))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	got := resp.Header.Get("Content-Range")
+	if resp.StatusCode == http.StatusOK { // the store ignored the range
+		if resp.ContentLength >= 0 && resp.ContentLength != s.objectSize {
+			return fmt.Errorf("%w: the object has %d bytes, not %d", ErrCorrupt, resp.ContentLength, s.objectSize)
+		}
+		_, err = io.CopyN(io.Discard, resp.Body, s.offset)
+	} else if want := fmt.Sprintf("bytes %d-%d/%d", s.offset, end, s.objectSize); got != want {
+		return fmt.Errorf("%w: the store has %s, not %s", ErrCorrupt, got, want)
+	}
+	if err == nil {
+		var n int
+		n, err = io.ReadFull(resp.Body, s.rest)
+		s.rest, s.offset = s.rest[n:], s.offset+int64(n)
+	}
+	if err != nil {
+		return again{err}
+	}
+	return nil
+}
+
+// get returns a reply with status 200 or 206, or a mover's error.
+func get(ctx context.Context, store *http.Client, t *api.Transfer, byteRange string) (*http.Response, error) {
+	if t == nil {
+		return nil, errors.New("the node gave no URL for it")
+	}
+	req, err := storeRequest(ctx, http.MethodGet, t)
+	if err != nil {
+		return nil, err
+	}
+	if byteRange != "" {
+		req.Header.Set("Range", byteRange)
+	}
+	resp, err := store.Do(req)
+	if err != nil {
+		return nil, again{withoutURL(err)}
+	}
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
+		defer resp.Body.Close()
+		return nil, storeError(resp)
+	}
+	return resp, nil
+}

@@ -1,0 +1,174 @@
+package layer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// An Extent is a range of a file that a new layer decides. It starts at a
+// multiple of BlockSize, and ends at one or at the file's end.
+type Extent struct {
+	Offset, Length int64
+	// Zero says that the range is zeros, so that it need not be read.
+	Zero bool
+}
+
+// An Input is one file of a new layer.
+type Input struct {
+	Name string
+	Size int64
+	// Data must stay open and unchanged while the Object is in use.
+	Data io.ReaderAt
+	// Extents are in order. The holes between them mean "as in the parent".
+	Extents []Extent
+	// Whole says that nothing comes from the parent, so holes are zeros.
+	Whole bool
+	// Base, if set, is the parent's file. Blocks that equal it become holes.
+	Base *Image
+}
+
+// Scratch is an empty temporary file. It gets the compressed chunks, and 0.4%
+// of the size of all others, which are read from their Input again.
+type Scratch interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// A spool lets many workers append to a Scratch.
+type spool struct {
+	Scratch
+	end atomic.Int64
+}
+
+func (s *spool) reserve(n int64) int64 { return s.end.Add(n) - n }
+
+func (s *spool) add(p []byte) (int64, error) {
+	at := s.reserve(int64(len(p)))
+	_, err := s.WriteAt(p, at)
+	return at, err
+}
+
+// Build makes a layer of some files, on all cores. If progress is not nil, it
+// is told of the bytes read, by many goroutines.
+func Build(ctx context.Context, scratch Scratch, progress func(n int64), inputs ...Input) (*Object, error) {
+	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int { return strings.Compare(a.Name, b.Name) })
+	o := &Object{scratch: &spool{Scratch: scratch}}
+	var versions []*version
+	var sums []segment
+	for i := range inputs {
+		in := &inputs[i]
+		if err := in.check(); err != nil {
+			return nil, err
+		}
+		if i > 0 && in.Name == inputs[i-1].Name {
+			return nil, fmt.Errorf("two files are named %s", in.Name)
+		}
+		packers, err := pack(ctx, in, o.scratch, progress)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", in.Name, err)
+		}
+		v := &version{name: in.Name, size: in.Size, whole: in.Whole}
+		for _, p := range packers {
+			for _, e := range p.extents {
+				v.extents = appendExtent(v.extents, e)
+			}
+			v.chunks = append(v.chunks, p.chunks...)
+			o.add(p.segments...)
+			sums = append(sums, p.sumsSegment)
+		}
+		versions = append(versions, v)
+	}
+	tail := encodeTail(versions)
+	if len(tail) > maxTail {
+		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
+	}
+	at, err := o.scratch.add(tail)
+	if err != nil {
+		return nil, err
+	}
+	o.add(append(sums, segment{size: int64(len(tail)), at: at})...)
+	o.Kind = kindOf(tail)
+	return o, nil
+}
+
+func (in *Input) check() error {
+	if in.Size < 0 || in.Size > maxFileSize || in.Whole && in.Base != nil {
+		return fmt.Errorf("%s has an impossible size, or is both whole and based on another file", in.Name)
+	}
+	var end int64
+	for _, e := range in.Extents {
+		if e.Offset < end || e.Length <= 0 || e.Length > in.Size-e.Offset {
+			return fmt.Errorf("%s: the extent at byte %d is out of order or out of range", in.Name, e.Offset)
+		}
+		if end = e.Offset + e.Length; e.Offset%BlockSize != 0 || end%BlockSize != 0 && end != in.Size {
+			return fmt.Errorf("%s: the extent at byte %d is not made of %d-byte blocks", in.Name, e.Offset, BlockSize)
+		}
+	}
+	return CheckName(in.Name)
+}
+
+// pack has a file's shares packed in parallel, and returns the results in order.
+func pack(ctx context.Context, in *Input, scratch *spool, progress func(int64)) ([]*packer, error) {
+	base, err := fetchBase(ctx, in.Base, scratch)
+	if err != nil {
+		return nil, err
+	}
+	var packers []*packer
+	var group errgroup.Group
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	group.SetLimit(workers())
+	for _, share := range shares(in.Extents) {
+		if ctx.Err() != nil {
+			break
+		}
+		p := &packer{in: in, scratch: scratch, base: base, progress: progress}
+		packers = append(packers, p)
+		group.Go(func() error {
+			if err := p.run(share); err != nil {
+				cancel(err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the first failure is the context's cause
+	return packers, context.Cause(ctx)
+}
+
+// shareSize is how much one packer reads. No chunk spans two shares.
+const shareSize = 4 << 20
+
+// shares rounds extents up to whole blocks, and deals them out.
+func shares(extents []Extent) (all [][]extent) {
+	var room int64
+	for _, e := range extents {
+		for from, to := e.Offset, roundUp(e.Offset+e.Length); from < to; {
+			if room == 0 {
+				all, room = append(all, nil), shareSize
+			}
+			next := extent{from, to, zeros}
+			if !e.Zero {
+				next = extent{start: from, end: min(to, from+room)}
+				room -= next.end - from
+			}
+			all[len(all)-1] = append(all[len(all)-1], next)
+			from = next.end
+		}
+	}
+	return all
+}
+
+// appendExtent joins e to the last extent, if they touch and are alike.
+func appendExtent(extents []extent, e extent) []extent {
+	if n := len(extents) - 1; n >= 0 && extents[n].end == e.start && extents[n].at == e.at {
+		extents[n].end = e.end
+		return extents
+	}
+	return append(extents, e)
+}

@@ -1,0 +1,86 @@
+package layer
+
+import (
+	"iter"
+	"sort"
+)
+
+// An Image is one file, as a whole chain has it.
+type Image struct {
+	Name string
+	Size int64
+
+	chain    *Chain
+	versions []*version // oldest first
+}
+
+// A Piece is a range of an Image that comes from one place.
+type Piece struct {
+	Offset, Length int64
+	// Layer is the place in the chain of the layer that decides the range.
+	Layer int
+	// Chunk has the bytes, after its first Skip. It is nil if they are zeros.
+	Chunk *Chunk
+	Skip  int64
+}
+
+// Pieces says where a range of the file is, in order and without gaps. It
+// stops at the file's end, and reads nothing.
+func (m *Image) Pieces(offset, length int64) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		if offset >= 0 && offset < m.Size && length > 0 {
+			m.resolve(len(m.versions)-1, offset, offset+min(length, m.Size-offset), yield)
+		}
+	}
+}
+
+// resolve yields a range that lies within version i, and asks the older
+// versions for its holes. It returns false once yield has.
+func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
+	v := m.versions[i]
+	first := sort.Search(len(v.extents), func(n int) bool { return v.extents[n].end > from })
+	for _, e := range v.extents[first:] {
+		if e.start >= to {
+			break
+		}
+		if from < e.start && !m.inherit(i, from, e.start, yield) {
+			return false
+		}
+		if !v.pieces(e, max(from, e.start), min(to, e.end), yield) {
+			return false
+		}
+		from = e.end
+	}
+	return from >= to || m.inherit(i, from, to, yield)
+}
+
+// inherit yields a hole of version i. Past the end of the version before, it is zeros.
+func (m *Image) inherit(i int, from, to int64, yield func(Piece) bool) bool {
+	if i > 0 {
+		i--
+		if end := min(to, m.versions[i].size); from < end {
+			if !m.resolve(i, from, end, yield) {
+				return false
+			}
+			from = end
+		}
+	}
+	return from == to || yield(Piece{Offset: from, Length: to - from, Layer: m.versions[i].layer})
+}
+
+// pieces yields a range that lies within e.
+func (v *version) pieces(e extent, from, to int64, yield func(Piece) bool) bool {
+	if e.at == zeros {
+		return yield(Piece{Offset: from, Length: to - from, Layer: v.layer})
+	}
+	at := e.at + from - e.start
+	for n := sort.Search(len(v.chunks), func(n int) bool { return v.chunks[n].at > at }) - 1; from < to; n++ {
+		c := &v.chunks[n]
+		length := min(to-from, c.at+c.Size-at)
+		if !yield(Piece{Offset: from, Length: length, Layer: v.layer, Chunk: c, Skip: at - c.at}) {
+			return false
+		}
+		from, at = from+length, at+length
+	}
+	return true
+}

@@ -1,0 +1,288 @@
+package layer
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A stack is a Source in memory.
+type stack struct {
+	layers  []*api.Layer
+	objects [][]byte
+	onRead  func()
+}
+
+func (s *stack) Chain() []*api.Layer { return s.layers }
+
+func (s *stack) ReadRange(_ context.Context, i int, p []byte, offset int64) error {
+	if s.onRead != nil {
+		s.onRead()
+	}
+	copy(p, s.objects[i][offset:][:len(p)])
+	return nil
+}
+
+func (s *stack) add(kind string, object []byte) {
+	s.objects = append(s.objects, object)
+	s.layers = append(s.layers, &api.Layer{Id: fmt.Sprint(len(s.layers)), Spec: &api.LayerSpec{Kind: kind, Size: int64(len(object))}})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func build(t testing.TB, inputs ...Input) (*Object, error) {
+	scratch := must(os.CreateTemp(t.TempDir(), ""))
+	t.Cleanup(func() { scratch.Close() })
+	return Build(t.Context(), scratch, nil, inputs...)
+}
+
+// push adds a layer, and returns its size.
+func (s *stack) push(t testing.TB, inputs ...Input) int64 {
+	o := must(build(t, inputs...))
+	s.add(o.Kind, must(io.ReadAll(io.NewSectionReader(o, 0, o.Size+1))))
+	return o.Size
+}
+
+func (s *stack) image(t testing.TB) *Image { return must(Open(t.Context(), s)).Image("f") }
+
+// all describes data as the whole content of the file "f".
+func all(data []byte, base *Image) Input {
+	in := Input{Name: "f", Size: int64(len(data)), Data: bytes.NewReader(data), Base: base, Whole: base == nil}
+	if len(data) > 0 {
+		in.Extents = []Extent{{Length: in.Size}}
+	}
+	return in
+}
+
+func read(m *Image, offset, length int64) ([]byte, error) {
+	var out []byte
+	for p := range m.Pieces(offset, length) {
+		if p.Offset != offset+int64(len(out)) || p.Length <= 0 {
+			panic(fmt.Sprintf("the piece %+v follows byte %d", p, offset+int64(len(out))))
+		}
+		if p.Chunk == nil {
+			out = append(out, make([]byte, p.Length)...)
+		} else if err := m.chain.Read(context.Background(), []*Chunk{p.Chunk}, func(_ *Chunk, data []byte) error {
+			out = append(out, data[p.Skip:p.Skip+p.Length]...)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+func noise(n int) []byte {
+	data := make([]byte, n)
+	rand.NewChaCha8([32]byte{byte(n)}).Read(data)
+	return data
+}
+
+// scribble changes some runs of blocks to zeros, text or noise, and returns them.
+func scribble(r *rand.Rand, data []byte) (extents []Extent) {
+	for at := r.IntN(8) * BlockSize; at < len(data); at += r.IntN(90) * BlockSize {
+		run := data[at:min(len(data), at+(1+r.IntN(80))*BlockSize)]
+		e := Extent{Offset: int64(at), Length: int64(len(run))}
+		switch r.IntN(3) {
+		case 0:
+			clear(run)
+			e.Zero = r.IntN(2) == 0
+		case 1:
+			copy(run, bytes.Repeat([]byte{byte(r.Int()), 1}, len(run)))
+		default:
+			rand.NewChaCha8([32]byte{byte(r.Int()), byte(at >> 12)}).Read(run)
+		}
+		extents, at = append(extents, e), at+len(run)
+	}
+	return extents
+}
+
+func TestAChainReadsAsItsModel(t *testing.T) {
+	for seed := range uint64(12) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var s stack
+		var model []byte
+		for depth := range 10 {
+			size := len(model)
+			switch {
+			case depth == 0 || r.IntN(4) == 0:
+				size = r.IntN([]int{3 * BlockSize, 2 * ChunkSize, shareSize + 2*ChunkSize}[seed%3])
+			case r.IntN(2) == 0:
+				size = max(0, size+r.IntN(2*BlockSize)-BlockSize)
+			}
+			model = append(slices.Clone(model), make([]byte, size)...)[:size]
+			extents := scribble(r, model)
+			in := all(model, s.image(t))
+			switch r.IntN(5) {
+			case 0:
+				in = all(model, nil)
+			case 1, 2:
+				in.Base, in.Whole, in.Extents = nil, false, extents
+			}
+			s.push(t, in, Input{Name: fmt.Sprint("other", depth%2)})
+			from := r.IntN(size + 1)
+			for _, span := range [][2]int{{0, size}, {from, from + r.IntN(size-from+1)}} {
+				got := must(read(s.image(t), int64(span[0]), int64(span[1]-span[0])))
+				if !bytes.Equal(got, model[span[0]:span[1]]) {
+					t.Fatalf("seed %d, depth %d: bytes %v differ", seed, depth, span)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyChangedBlocksAreStored(t *testing.T) {
+	var s stack
+	data := noise(2*shareSize + 100)
+	s.push(t, all(data, nil))
+	if size := s.push(t, all(data, s.image(t))); size > 20 {
+		t.Errorf("an unchanged file took %d bytes", size)
+	}
+	data[shareSize+5]++
+	clear(data[:ChunkSize])
+	if size := s.push(t, all(data, s.image(t))); size > BlockSize+100 {
+		t.Errorf("one changed byte and some zeros took %d bytes", size)
+	}
+}
+
+func TestAllIndexesAreFetchedAtOnce(t *testing.T) {
+	var s stack
+	for range 60 {
+		s.push(t, all(noise(10), nil))
+	}
+	// No read returns until all have begun, and a 61st would panic.
+	var begun sync.WaitGroup
+	begun.Add(60)
+	s.onRead = func() { begun.Done(); begun.Wait() }
+	s.image(t)
+}
+
+func TestEveryFlippedByteIsCaughtOrHarmless(t *testing.T) {
+	var s stack
+	data := bytes.Repeat([]byte("tide"), BlockSize)
+	s.push(t, all(data, nil))
+	s.push(t, Input{Name: "g", Size: BlockSize, Data: bytes.NewReader(noise(BlockSize)), Extents: []Extent{{Length: BlockSize}}})
+	want, scratch := map[string][]byte{"f": data, "g": noise(BlockSize)}, must(os.CreateTemp(t.TempDir(), ""))
+	defer scratch.Close()
+	use := func() error {
+		chain, err := Open(t.Context(), &s)
+		if err != nil {
+			return err
+		}
+		for _, m := range chain.Images() {
+			got, err := read(m, 0, m.Size)
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(got, want[m.Name]) {
+				t.Fatal("wrong bytes were returned")
+			}
+			if _, err := Build(t.Context(), scratch, nil, all(got, m)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for n, object := range s.objects {
+		for i := range object {
+			object[i] ^= 0xff
+			if err := use(); !errors.Is(err, ErrCorrupt) && (err != nil || n == 1) { // zstd ignores a few bits
+				t.Fatalf("byte %d of layer %d: got %v", i, n, err)
+			}
+			object[i] ^= 0xff
+		}
+	}
+}
+
+func TestAFileThatChangesAfterBuildIsRefused(t *testing.T) {
+	data := noise(2 * ChunkSize)
+	o := must(build(t, all(data, nil)))
+	data[ChunkSize+9]++
+	if _, err := o.ReadAt(make([]byte, 1), ChunkSize); !errors.Is(err, ErrChanged) {
+		t.Errorf("a changed byte: got %v", err)
+	}
+	short := all(data, nil)
+	short.Data = bytes.NewReader(data[:100])
+	if _, err := build(t, short); !errors.Is(err, ErrChanged) {
+		t.Errorf("a truncated file: got %v", err)
+	}
+}
+
+func TestBadInputsAreRefused(t *testing.T) {
+	for name, inputs := range map[string][]Input{
+		"a path":     {{Name: "../f"}},
+		"twins":      {{Name: "f"}, {Name: "f"}},
+		"unaligned":  {{Name: "f", Size: 9000, Extents: []Extent{{512, 3584, true}}}},
+		"too long":   {{Name: "f", Size: 4096, Extents: []Extent{{0, 8192, true}}}},
+		"overlapped": {{Name: "f", Size: 8192, Extents: []Extent{{0, 8192, true}, {4096, 4096, true}}}},
+	} {
+		if _, err := build(t, inputs...); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+	var s stack
+	s.add("disk", nil)
+	if _, err := Open(t.Context(), &s); !errors.Is(err, ErrForeign) {
+		t.Errorf("a plain layer: got %v", err)
+	}
+}
+
+// The example in docs/layer-format.md, which every later version must read.
+func TestVersion1StaysReadable(t *testing.T) {
+	var s stack
+	s.add("files1:3len7v6V8u-TaUvGUN-kyQAAACU", must(hex.DecodeString(
+		"28b52ffd60000f5d000018686900015403022ffa27"+"dbec3e293b1702f6de04a60c4081926c"+
+			"0101668480010201030002011520968a8ab0d489c854c2181da1cf4a81"+"0000001d544d4631")))
+	if got := must(read(s.image(t), 0, 1e6)); !bytes.Equal(got, append(make([]byte, 8192), "hi"...)) {
+		t.Errorf("got %q", got)
+	}
+}
+
+// FuzzReader gives each input a matching kind, as a hostile writer could.
+func FuzzReader(f *testing.F) {
+	var seeds stack
+	data := bytes.Repeat([]byte("tide"), 3*BlockSize)
+	seeds.push(f, all(data, nil))
+	seeds.push(f, Input{Name: "f", Size: 1e5, Data: bytes.NewReader(data), Extents: []Extent{{0, 4096, true}, {8192, 4096, false}}}, Input{Name: "g"})
+	for i, object := range seeds.objects {
+		body := len(object) - int(must(tailSize(seeds.layers[i].Spec.Kind)))
+		f.Add(object[:body], object[body:len(object)-footerSize])
+	}
+	f.Fuzz(func(t *testing.T, body, index []byte) {
+		tail := append(binary.BigEndian.AppendUint32(slices.Clone(index), uint32(len(index))), magic...)
+		var s stack
+		s.add(seeds.layers[0].Spec.Kind, seeds.objects[0])
+		s.add(kindOf(tail), slices.Concat(body, tail))
+		chain, err := Open(t.Context(), &s)
+		if err != nil {
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatal(err)
+			}
+			return
+		}
+		for _, m := range chain.Images() {
+			for _, offset := range []int64{0, max(0, m.Size-ChunkSize)} {
+				got, err := read(m, offset, ChunkSize)
+				if !errors.Is(err, ErrCorrupt) && int64(len(got)) != min(m.Size, ChunkSize) {
+					t.Fatalf("got %d bytes of %d, and %v", len(got), m.Size, err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package layer
+
+import (
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sort"
+)
+
+// An Object is the bytes of a new layer, which it puts together as they are
+// read. Reads of a megabyte or more waste the least.
+type Object struct {
+	// Kind must be the kind of the layer in the catalog.
+	Kind string
+	Size int64
+
+	scratch  *spool
+	segments []segment
+}
+
+// A segment is a range of an Object. It is in scratch space, or it is a chunk
+// that did not shrink, and is read from its file again.
+type segment struct {
+	offset, size int64
+	at           int64 // in scratch
+
+	in     *Input
+	blocks []extent
+	crc    uint32 // tells whether the blocks are still the ones that the index describes
+}
+
+func (o *Object) add(segments ...segment) {
+	for _, s := range segments {
+		if s.offset = o.Size; s.size > 0 {
+			o.segments, o.Size = append(o.segments, s), o.Size+s.size
+		}
+	}
+}
+
+// ReadAt implements io.ReaderAt. Its error is ErrChanged if a file has changed.
+func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("reading at byte %d", offset)
+	}
+	first := sort.Search(len(o.segments), func(i int) bool { return o.segments[i].offset+o.segments[i].size > offset })
+	for i := first; n < len(p); i++ {
+		if i == len(o.segments) {
+			return n, io.EOF
+		}
+		s := &o.segments[i]
+		skip := offset + int64(n) - s.offset
+		part := p[n:][:min(int64(len(p)-n), s.size-skip)]
+		if s.in == nil {
+			_, err = o.scratch.ReadAt(part, s.at+skip)
+		} else if err = s.reread(part, skip); err != nil {
+			err = fmt.Errorf("%s: %w", s.in.Name, err)
+		}
+		if err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
+}
+
+func (s *segment) reread(p []byte, skip int64) error {
+	if int64(len(p)) < s.size {
+		buf := chunkBuffers.Get().(*[ChunkSize]byte)
+		defer chunkBuffers.Put(buf)
+		err := s.reread(buf[:s.size], 0)
+		copy(p, buf[skip:])
+		return err
+	}
+	rest := p
+	for _, e := range s.blocks {
+		if err := s.in.read(rest[:e.end-e.start], e.start); err != nil {
+			return err
+		}
+		rest = rest[e.end-e.start:]
+	}
+	if crc32.ChecksumIEEE(p) != s.crc {
+		return ErrChanged
+	}
+	return nil
+}
