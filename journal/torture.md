@@ -13,6 +13,8 @@ The workload repeats every request until it is answered, also after its host has
 
 For the limit "one disk must survive", the test does not ask the engine whether a replica has caught up. It waits for a new write on every shard, which implies that a majority has all earlier ones. That is sooner than the engine's own "ready", and so harsher.
 
+Judging a record of 252,000 attempts took 5 s and 245 MB.
+
 ## That it can fail
 
 - 56 spoiled records, at least one for each rule (`TestEveryRuleCanFail`), and 11 legal ones that look suspicious.
@@ -24,14 +26,20 @@ For the limit "one disk must survive", the test does not ask the engine whether 
 |---|---|---|
 | T1 | Seeds 12 to 15, 5 minutes each, on a saturated disk | The local store exited with "too many open files". Its shared `syncfs` waited for other programs' dirty pages, no PUT finished for 90 s, and each abandoned PUT kept its socket and file. |
 | T2 | Seed 14, `--replicas 5 --spares 3 --rate 80 --gap 2s` | With fewer nodes than the wanted replicas, a voter that was lost for good was never removed. The shard stayed at three live voters of four, where any restart would stop it. |
-| T3 | `TestFailoverDuringMarkAndSweep` (seed 1), with the race detector on two busy cores | Each full mark queued all garbage again. With a sweep slower than the marks, 51,684 proposals waited for 5,269 layers, and deletion fell to about 60 a second. |
+| T3 | `TestFailoverDuringMarkAndSweep` (seed 1), with the race detector on two busy cores | Each full mark queued all garbage again. With a sweep slower than the marks, the queue grew to 90,842 proposals for 3,156 layers, deletion fell to about 9 a second, and the audit failed. |
 
-Two things were slow but broke no promise. A lost DELETE reply cost a chain about 3 s, so 60 layers with half their replies lost took 170 s. And with two live voters, handing over the lead failed three times running (seed 14).
+All three were fixed in the system, and then run again with the same options:
+
+- **T1 and T2.** On 1d93018, seed 12 (126 faults, 154,127 acknowledged calls) and seed 14 (133 faults, 147,171) were clean. The disk was not saturated this time, so for T1 the proof is the store's own `TestMoreUploadsThanFileDescriptors`. Seeds 13 and 15 were not run again.
+- **T3.** On 4325dac the test passed with the race detector on two cores, in 360 s. Deletion held at about 60 a second to the end; with no race detector the whole test takes 28 s. I had first blamed that rate on the copies too, and was wrong.
+
+Two things were slow but broke no promise. A lost DELETE reply cost a chain about 3 s, so 60 layers with half their replies lost took about 170 s (the whole test went from 184 s to 137 s once a failed batch got a quick second try). And with two live voters, handing over the lead failed three times running (seed 14).
 
 ## Corrections to the test
 
 1. **The operator's host died at the start.** Its context was that of the start-up, which ends. So the four long-lived templates were never built, and the audit did not pin and read the snapshots that were left (it did compare them with the bucket). I saw it while changing that code, not from a failure. The operator now lives for the whole run, and an audit that cannot pin a snapshot is a violation. This is stricter. No run from before it counts as evidence.
 2. **`make test` runs the five cluster tests without the race detector.** With it, on two busy cores, the short run took 215 s and the deep chain 305 s, which does not fit. The tests themselves are the same, and `make hardship` runs them with it. T3 showed only with the race detector, so its fix was checked that way.
+3. **The audit lists concurrently, and its admin calls time out.** On separate machines, with one destroyed, each call sent to that one took 3 s, and the audit over five minutes. The calls and the checks are the same.
 
 One first attempt with the race detector, on two cores of a machine at load 150, I stopped after five minutes with no verdict. Almost no call was being answered.
 
