@@ -79,6 +79,8 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 	s := &http.Server{
 		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096},
+		// Close does not reach upgraded connections.
+		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { s.Close() })()
 	if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

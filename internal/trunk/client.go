@@ -32,6 +32,7 @@ const (
 var (
 	errSilent  = errors.New("the node does not answer pings")
 	errRefused = errors.New("the upgrade was refused")
+	errGarbled = errors.New("the reply is garbled")
 	errClosed  = errors.New("the client is closed")
 )
 
@@ -85,6 +86,9 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 		c.startDial()
 		return plain(ctx, req)
 	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	number, answer := t.expect()
 	if t.send(number, method, nil, any(req).(proto.Message)) != nil {
 		t.forget(number)
@@ -101,15 +105,17 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	case <-t.ended:
 		return nil, fmt.Errorf("the trunk to %s has ended: %w", c.url, t.err)
 	case <-ctx.Done():
-		t.forget(number)
+		// The call goes on waiting, so that watch finds a silence however
+		// soon its callers give up.
+		_ = t.send(number, abandon, nil, nil) // an empty frame can always be made
 		return nil, ctx.Err()
 	}
 }
 
 func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	payload := *f.payload
-	if len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
-		return io.ErrUnexpectedEOF
+	if f.kind > failedElsewhere || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
+		return errGarbled
 	}
 	leader, body := payload[2:2+int(be.Uint16(payload))], payload[2+int(be.Uint16(payload)):]
 	if listener, ok := ctx.(Listener); ok && len(leader) > 0 {
@@ -144,7 +150,7 @@ func (c *Client) startDial() {
 	}()
 }
 
-// connect dials, and then reads replies for as long as the trunk lasts.
+// connect dials, and returns when the trunk has ended.
 func (c *Client) connect() error {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel() // an upgraded connection outlives its request's context
@@ -165,16 +171,27 @@ func (c *Client) connect() error {
 		}
 		return errRefused
 	}
-	t := &trunk{line: newLine(conn, conn), waiting: map[uint32]chan frame{}}
+	return c.use(&trunk{line: newLine(conn, conn), waiting: map[uint32]chan frame{}})
+}
+
+// use sends calls on a trunk from its first answer to its end. A proxy may
+// let the upgrade through, and nothing after it.
+func (c *Client) use(t *trunk) error {
+	pong := t.ping()
+	go t.watch()
+	go func() { t.end(t.deliver()) }()
+	select {
+	case <-pong:
+	case <-t.ended:
+		return t.err
+	}
 	c.mu.Lock()
 	if c.current.Store(t); c.closed {
 		t.end(errClosed)
 	}
 	c.mu.Unlock()
-	go t.watch()
-	err = t.deliver()
+	<-t.ended
 	c.current.Store(nil)
-	t.end(err)
 	return nil
 }
 
@@ -229,17 +246,24 @@ func (t *trunk) watch() {
 		case <-t.ended:
 			return
 		}
-		t.calls.Lock()
-		idle := len(t.waiting) == 0
-		t.calls.Unlock()
-		// Callers may give up before a tick, so only a reply ends a silence.
-		if idle && t.quiet.Load() == 0 {
+		if t.idle() {
 			continue
 		}
 		if t.quiet.Add(1) > maxQuiet {
 			t.end(errSilent)
-		} else if number, _ := t.expect(); t.send(number, ping, nil, nil) != nil {
-			t.end(errSilent)
 		}
+		t.ping()
 	}
+}
+
+func (t *trunk) ping() <-chan frame {
+	number, pong := t.expect()
+	_ = t.send(number, ping, nil, nil) // an empty frame can always be made
+	return pong
+}
+
+func (t *trunk) idle() bool {
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	return len(t.waiting) == 0
 }

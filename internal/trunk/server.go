@@ -3,7 +3,12 @@ package trunk
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,7 +27,8 @@ type Services interface {
 // of the node that it was relayed to, if any. It is the trunk's interceptor.
 type Wrapper func(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error)
 
-// A Handler accepts trunks.
+// A Handler accepts trunks. Closing an http.Server does not end them; ending
+// its BaseContext does.
 type Handler struct {
 	wrap    Wrapper
 	methods [methods]method
@@ -71,51 +77,119 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "a trunk needs HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	l := newLine(conn, buffered)
-	_, err = conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"))
-	defer func() { l.end(err) }()
-	ctx := req.Context() // it ends with this function, or with the server
-	defer context.AfterFunc(ctx, func() { l.end(ctx.Err()) })()
+	s := h.newSession(newLine(conn, buffered), req.Header)
+	if _, err := conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
+		s.end(err)
+	}
+	s.serve(req.Context())
+}
 
-	idle := make(chan frame)
-	for err == nil {
-		var f frame
-		if f, err = l.read(); err != nil || f.kind >= methods {
-			err = errors.Join(err, errors.ErrUnsupported)
-		} else if f.kind == ping {
-			err = l.send(f.call, succeeded, nil, nil)
-		} else {
-			select {
-			case idle <- f:
-			default:
-				go h.work(ctx, l, req.Header, f, idle)
-			}
+// A session is the node's end of a line.
+type session struct {
+	*Handler
+	*line
+	header http.Header
+	idle   chan job
+
+	calls   sync.Mutex
+	running map[uint32]context.CancelFunc
+}
+
+type job struct {
+	frame
+	ctx context.Context
+}
+
+func (h *Handler) newSession(l *line, header http.Header) *session {
+	return &session{Handler: h, line: l, header: header, idle: make(chan job), running: map[uint32]context.CancelFunc{}}
+}
+
+// serve answers calls until the line or ctx ends, and then cancels the rest.
+func (s *session) serve(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
+	for {
+		f, err := s.read()
+		if err == nil {
+			err = s.dispatch(f)
 		}
+		if err != nil {
+			s.end(err)
+			break
+		}
+	}
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	for _, cancel := range s.running {
+		cancel()
 	}
 }
 
-func (h *Handler) work(ctx context.Context, l *line, header http.Header, f frame, idle <-chan frame) {
+func (s *session) dispatch(f frame) error {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	cancel, running := s.running[f.call]
+	switch {
+	case f.kind == ping:
+		return s.send(f.call, succeeded, nil, nil)
+	case f.kind == abandon:
+		if running {
+			cancel()
+		}
+		return nil
+	case f.kind >= methods || running:
+		return errors.ErrUnsupported
+	}
+	// The calls have no parent context, whose lock they would all contend for.
+	j := job{frame: f}
+	j.ctx, s.running[f.call] = context.WithCancel(context.Background())
+	select {
+	case s.idle <- j:
+	default:
+		go s.work(j)
+	}
+	return nil
+}
+
+func (s *session) work(j job) {
 	for retire := time.After(workerLife); ; {
-		h.answer(ctx, l, header, f)
+		s.answer(j)
 		select {
-		case f = <-idle:
+		case j = <-s.idle:
 		case <-retire:
+			return
+		case <-s.ended:
 			return
 		}
 	}
 }
 
-func (h *Handler) answer(ctx context.Context, l *line, header http.Header, f frame) {
-	defer f.done()
-	var reply proto.Message
-	m := h.methods[f.kind]
-	leader, err := h.wrap(ctx, m.procedure, header, func(ctx context.Context) (err error) {
-		reply, err = m.call(ctx, *f.payload)
+// run survives a panic, as net/http does: a request that meets a bug would be
+// retried on every node in turn.
+func (s *session) run(j job) (reply proto.Message, leader string, err error) {
+	m := s.methods[j.kind]
+	defer func() {
+		if bug := recover(); bug != nil {
+			slog.Error("panic serving a call", "procedure", m.procedure, "panic", bug, "stack", string(debug.Stack()))
+			err = fmt.Errorf("%s met a bug; see the node's log", m.procedure)
+		}
+		j.done()
+		s.calls.Lock()
+		defer s.calls.Unlock()
+		s.running[j.call]()
+		delete(s.running, j.call)
+	}()
+	leader, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
+		reply, err = m.call(ctx, *j.payload)
 		return err
 	})
+	return reply, leader, err
+}
+
+func (s *session) answer(j job) {
+	reply, leader, err := s.run(j)
 	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(leader))), leader...)
 	if err == nil {
-		if err = l.send(f.call, succeeded, prefix, reply); err == nil {
+		if err = s.send(j.call, succeeded, prefix, reply); err == nil {
 			return
 		}
 	}
@@ -126,7 +200,10 @@ func (h *Handler) answer(ctx context.Context, l *line, header http.Header, f fra
 			kind = failedElsewhere
 		}
 	}
-	if err := l.send(f.call, kind, append(prefix, message...), nil); err != nil {
-		l.end(err)
+	if len(message) > maxMessage {
+		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
+	}
+	if err := s.send(j.call, kind, append(prefix, message...), nil); err != nil {
+		s.end(err)
 	}
 }

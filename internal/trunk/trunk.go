@@ -22,14 +22,15 @@ const Path = "/trunk"
 
 // protocol changes with the frames or the numbers of the methods. A client
 // that is refused uses plain calls.
-const protocol = "tidemark-trunk/1"
+const protocol = "tidemark-trunk/2"
 
 // A frame is the size of its payload, the number of its call, a kind, and the payload.
 const headerSize = 4 + 4 + 1
 
 // From the client, the kind is a method, and the payload its request.
 const (
-	ping byte = iota
+	ping    byte = iota
+	abandon      // the caller of this number has given up; the call is still answered
 	pin
 	release
 	addLayers
@@ -51,6 +52,7 @@ const (
 
 const (
 	maxPayload = 1 << 20
+	maxMessage = 4 << 10 // of an error, which may quote its request
 	// maxUnsent ends a connection whose other end has stopped reading.
 	maxUnsent  = 64 << 20
 	bufferSize = 64 << 10

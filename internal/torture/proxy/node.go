@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // fromHeader has the URL of the node that sent a request.
@@ -62,7 +64,7 @@ func (n *Network) call(ctx context.Context, m message, from, to string) *reply {
 	return answer
 }
 
-// stream carries an upgraded connection, on which replicas talk.
+// stream carries an upgraded connection, on which replicas talk or calls travel.
 func (n *Network) stream(w http.ResponseWriter, r *http.Request, from, to, address string) {
 	if !n.pass(r.Context(), from, to) {
 		hangUp()
@@ -80,11 +82,18 @@ func (n *Network) stream(w http.ResponseWriter, r *http.Request, from, to, addre
 		hangUp()
 	}
 	defer near.Close()
+	var node io.ReadWriter = far
+	if r.URL.Path == trunk.Path {
+		outer, inner := net.Pipe()
+		defer outer.Close()
+		node = outer
+		go (&splice{Network: n, caller: inner, node: far, upgrade: r.Clone(context.Background()), from: from, to: to}).run()
+	}
 	go func() {
-		n.pump(near, far, to, from)
+		n.pump(near, node, to, from)
 		near.Close()
 	}()
-	n.pump(far, buffered, from, to)
+	n.pump(node, buffered, from, to)
 }
 
 // pump copies one direction of a stream. A cut holds back its end too, as it

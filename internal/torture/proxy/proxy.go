@@ -85,7 +85,7 @@ const (
 	// DelayRequest delivers a request late, even if its sender has given up.
 	DelayRequest
 	DelayReply
-	// Lag delays the bytes of the replicas' streams.
+	// Lag delays the bytes of trunks and of the replicas' streams.
 	Lag
 )
 

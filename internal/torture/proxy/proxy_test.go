@@ -17,9 +17,11 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/torture/history"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // A fault that silently did nothing would make every run pass, so these tests
@@ -62,28 +64,74 @@ func TestCallsSuffer(t *testing.T) {
 		"a late reply":        {noise: Noise{DelayReply, 1, time.Hour}, early: 1, total: 1},
 		"a repeat":            {noise: Noise{Repeat, 1, time.Hour}, answered: true, early: 1, total: 2},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var arrived atomic.Int32
-			backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }))
-			defer backend.Close()
-			n := newNetwork(t)
-			request := must(http.NewRequest(http.MethodPost, must(n.FrontNode("b", backend.Listener.Addr().String())), strings.NewReader("x")))
-			request.Header.Set(fromHeader, must(n.FrontNode("a", "unused")))
-			n.Cut(c.cut)
-			n.Disturb(c.noise)
-			_, err := (&http.Client{Timeout: 3 * time.Second}).Do(request)
-			if early := arrived.Load(); (err == nil) != c.answered || early != c.early {
-				t.Errorf("arrived %d times, and the caller got error %v", early, err)
-			}
-			if c.cut.From == nil { // healing a cut races with the caller's leaving
-				n.Heal()
-			}
-			if total := arrived.Load(); total != c.total {
-				t.Errorf("arrived %d times in all, want %d", total, c.total)
-			}
-		})
+		for way, prepare := range map[string]way{"plain": plainly, "on a trunk": onATrunk} {
+			t.Run(name+", "+way, func(t *testing.T) {
+				t.Parallel()
+				var arrived atomic.Int32
+				n := newNetwork(t)
+				call := prepare(t, n, &arrived)
+				n.Cut(c.cut)
+				n.Disturb(c.noise)
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				err := call(ctx)
+				if early := arrived.Load(); (err == nil) != c.answered || early != c.early {
+					t.Errorf("arrived %d times, and the caller got error %v", early, err)
+				}
+				if c.cut.From == nil { // healing a cut races with the caller's leaving
+					n.Heal()
+				}
+				if total := arrived.Load(); total != c.total {
+					t.Errorf("arrived %d times in all, want %d", total, c.total)
+				}
+			})
+		}
 	}
+}
+
+// A way prepares a call from node a to node b, which counts its arrivals.
+type way func(t *testing.T, n *Network, arrived *atomic.Int32) (call func(context.Context) error)
+
+// nodeA is an HTTP client that says who it is.
+type nodeA struct{ url string }
+
+func (a nodeA) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set(fromHeader, a.url)
+	return http.DefaultClient.Do(r)
+}
+
+func twoNodes(t *testing.T, n *Network, b http.Handler) (urlOfB string, a nodeA) {
+	backend := httptest.NewServer(b)
+	t.Cleanup(backend.Close)
+	return must(n.FrontNode("b", backend.Listener.Addr().String())), nodeA{must(n.FrontNode("a", "unused"))}
+}
+
+func plainly(t *testing.T, n *Network, arrived *atomic.Int32) func(context.Context) error {
+	url, a := twoNodes(t, n, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }))
+	return func(ctx context.Context) error {
+		_, err := a.Do(must(http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader("x"))))
+		return err
+	}
+}
+
+func onATrunk(t *testing.T, n *Network, arrived *atomic.Int32) func(context.Context) error {
+	url, a := twoNodes(t, n, trunk.NewHandler(new(trunk.Client), func(context.Context, string, http.Header, func(context.Context) error) (string, error) {
+		arrived.Add(1)
+		return "", nil
+	}))
+	client := trunk.NewClient(url, a)
+	t.Cleanup(client.Close)
+	call := func(ctx context.Context) error {
+		_, err := client.Release(ctx, &api.ReleaseRequest{Hold: "x"})
+		return err
+	}
+	for deadline := time.Now().Add(time.Minute); call(t.Context()) != nil; { // b takes no plain calls
+		if time.Now().After(deadline) {
+			t.Fatal("no trunk gets through the proxy")
+		}
+	}
+	arrived.Store(0)
+	return call
 }
 
 func TestACutStallsAStreamUntilItEnds(t *testing.T) {

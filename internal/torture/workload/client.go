@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/torture/history"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 const (
@@ -48,13 +49,15 @@ type client struct {
 	// transports speak HTTP/1.1 and h2c.
 	transports [2]*http.Client
 
-	mu    sync.Mutex
-	nodes []*node
+	mu     sync.Mutex
+	nodes  []*node
+	trunks map[string]*trunk.Client // by URL
 }
 
 type node struct {
-	url    string
-	stubs  [2]api.RepositoryServiceClient
+	url string
+	// stubs has one for each transport, and one that uses a trunk.
+	stubs  [3]api.RepositoryServiceClient
 	admin  api.AdminServiceClient
 	failed time.Time
 }
@@ -63,7 +66,7 @@ func newClient(record *history.Recorder) *client {
 	h2c := new(http.Protocols)
 	h2c.SetUnencryptedHTTP2(true)
 	pings := &http.HTTP2Config{SendPingTimeout: attemptTimeout, PingTimeout: attemptTimeout}
-	return &client{record: record, transports: [2]*http.Client{
+	return &client{record: record, trunks: map[string]*trunk.Client{}, transports: [2]*http.Client{
 		{Transport: &http.Transport{MaxIdleConnsPerHost: 512}},
 		{Transport: &http.Transport{Protocols: h2c, HTTP2: pings}},
 	}}
@@ -77,11 +80,22 @@ func (c *client) SetNodes(urls []string) {
 		for i, transport := range c.transports {
 			n.stubs[i] = api.NewRepositoryServiceClient(transport, url, connect.WithAcceptCompression("gzip", nil, nil))
 		}
+		n.stubs[2] = c.trunkTo(url)
 		nodes = append(nodes, n)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes = nodes
+}
+
+// trunkTo returns a client that sends each call once, as the others do.
+func (c *client) trunkTo(url string) *trunk.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.trunks[url] == nil {
+		c.trunks[url] = trunk.NewClient(url, c.transports[0])
+	}
+	return c.trunks[url]
 }
 
 // pick prefers a node that has not just failed, but keeps some calls going to
