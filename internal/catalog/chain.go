@@ -30,7 +30,7 @@ func reach(depth int) int {
 // Chain reads the chain that ends in a referenced layer, root first.
 func (v *View) Chain(head ids.Layer) []Entry {
 	l, found := v.row(head.Serial)
-	if !found {
+	if !found || !l.State.usable() {
 		v.fail(fmt.Errorf("the chain of %v is gone", head))
 	}
 	chain := make([]Entry, l.depth)

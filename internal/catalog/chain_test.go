@@ -109,3 +109,13 @@ func BenchmarkChain(b *testing.B) {
 	b.ReportMetric(float64(rows.reads)/float64(b.N), "reads/op")
 	b.ReportMetric(float64(rows.db.Metrics().Total().TablesSize)/layers, "B/layer")
 }
+
+// A pin's chain is read outside the order, so by then its head may have been
+// released, deleted, forgotten and adopted as a stray.
+func TestTheChainOfAStrayIsAnError(t *testing.T) {
+	tx, head := NewTx(newDiskRows(t), &State{nextSerial: 10}, Env{}), ids.Layer{Serial: 5}
+	tx.Adopt(head)
+	if chain := tx.Chain(head); tx.Err() == nil {
+		t.Errorf("got the chain %v", chain)
+	}
+}
