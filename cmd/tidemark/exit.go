@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/layer"
 )
 
 var (
@@ -30,8 +31,9 @@ var exitCodes = []struct {
 	{3, "it does not exist, or was deleted", []error{api.NotFound, api.SnapshotDeleted, client.ErrDeleted}},
 	{4, "refused, and asking again will not help", []error{
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, client.ErrReleased,
+		layer.ErrForeign,
 	}},
-	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, errProblems}},
+	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},
 	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied}},
 	{7, "no answer in time; it may or may not have taken effect", []error{api.Unavailable, api.Overloaded}},
 }

@@ -35,8 +35,7 @@ chain is then kept until the snapshot is deleted.`,
 		case resp.Snapshot.Deleted:
 			return fmt.Errorf("%s: %w", resp.Snapshot.Id, client.ErrDeleted)
 		}
-		r.row(resp.Snapshot.Id)
-		return r.object(resp, nil)
+		return r.published(resp.Snapshot)
 	})
 	r.asHolder(cmd)
 	flags := cmd.Flags()

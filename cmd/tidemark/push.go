@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/layer"
+)
+
+func init() {
+	var o files.PushOptions
+	var diffs []string
+	cmd := &cobra.Command{
+		Use:   "push [--parent SNAPSHOT] [--diff NAME=FILE]... NAME=FILE...",
+		Short: "Store files as a snapshot, and print its ID",
+		Long: `Push publishes a snapshot of some files. Each replaces the parent's file of that
+name, and only the blocks that changed are stored. The parent's other files carry
+over. In a file given with --diff, a hole means "as in the parent".
+
+Compressed data waits in $TMPDIR until it is uploaded.`,
+		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
+  tidemark push --parent $BASE --diff memory=mem.diff disk=rootfs.img state=vm.state`,
+	}
+	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
+		if o.Files, err = parseFiles(args, diffs); err != nil {
+			return fmt.Errorf("%w: %w", errUsage, err)
+		}
+		host, err := r.ownHost(ctx)
+		if err != nil {
+			return err
+		}
+		var erase func()
+		o.Progress, erase = progressBars()
+		snapshot, err := files.Push(ctx, host, o)
+		erase()
+		return errors.Join(err, r.published(snapshot))
+	})
+	r.holdsWhileRunning(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT` to build on")
+	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
+	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
+	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
+	root.AddCommand(cmd)
+}
+
+func parseFiles(whole, diffs []string) (all []files.File, err error) {
+	for i, arg := range slices.Concat(whole, diffs) {
+		name, path, ok := strings.Cut(arg, "=")
+		if !ok {
+			return nil, fmt.Errorf("%q is not like disk=rootfs.img", arg)
+		}
+		if err := layer.CheckName(name); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(all, func(f files.File) bool { return f.Name == name }) {
+			return nil, fmt.Errorf("two files are named %s", name)
+		}
+		all = append(all, files.File{Name: name, Path: path, Diff: i >= len(whole)})
+	}
+	if len(all) == 0 {
+		return nil, errors.New("give at least one file, like disk=rootfs.img")
+	}
+	return all, nil
+}
+
+// published prints a new snapshot, if there is one.
+func (p *printer) published(snapshot *api.Snapshot) error {
+	if snapshot == nil {
+		return nil
+	}
+	p.row(snapshot.Id)
+	return p.object(&api.PublishResponse{Snapshot: snapshot}, nil)
+}

@@ -1,0 +1,94 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// SquashOptions describe the snapshot that Squash makes.
+type SquashOptions struct {
+	// Onto is a layer of the chain. It and those below it stay shared, and
+	// only the rest are merged. The default is to merge all.
+	Onto      string
+	Namespace string
+	Labels    map[string]string
+	// TempDir gets the merged data, and that again compressed. The default is os.TempDir.
+	TempDir  string
+	Progress Progress
+}
+
+// Squash publishes a snapshot with the same files as the host's held chain,
+// in fewer layers. It drops nothing: the caller deletes the old snapshot once
+// it has the new one, which comes with an error only as in Push.
+func Squash(ctx context.Context, host *client.Host, hold *client.Hold, o SquashOptions) (*api.Snapshot, error) {
+	kept := 1 + slices.IndexFunc(hold.Chain(), func(l *api.Layer) bool { return l.Id == o.Onto })
+	if o.Onto != "" && (kept == 0 || kept == len(hold.Chain())) {
+		return nil, fmt.Errorf("%w: layer %s is not an ancestor of layer %s", api.InvalidArgument, o.Onto, hold.Head())
+	}
+	chain, err := layer.Open(ctx, hold)
+	if err != nil {
+		return nil, err
+	}
+	j := &job{host: host, tempDir: o.TempDir, progress: o.Progress}
+	defer j.close()
+	if err := j.merge(ctx, chain, kept); err != nil {
+		return nil, err
+	}
+	return j.publish(ctx, o.Onto, o.Namespace, o.Labels, func() error { return nil })
+}
+
+// merge builds one layer that does what all but the first few of a chain do.
+func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) error {
+	var inputs []layer.Input
+	for _, m := range chain.Images() {
+		extents := decidedAbove(m, kept)
+		pieces := func(yield func(layer.Piece) bool) {
+			for _, e := range extents {
+				for p := range m.Pieces(e.Offset, e.Length) {
+					if !yield(p) {
+						return
+					}
+				}
+			}
+		}
+		file, err := j.scratch()
+		if err == nil {
+			err = fill(ctx, chain, file, m.Size, pieces, j.progress.begin("merge "+m.Name, dataIn(pieces)))
+		}
+		if err != nil {
+			return fmt.Errorf("merging %s: %w", m.Name, err)
+		}
+		inputs = append(inputs, layer.Input{Name: m.Name, Size: m.Size, Data: file, Extents: extents, Whole: kept == 0})
+	}
+	return j.build(ctx, inputs)
+}
+
+// decidedAbove returns the blocks of a file that the kept layers alone would get wrong.
+func decidedAbove(m *layer.Image, kept int) (extents []layer.Extent) {
+	var end int64
+	add := func(from, to int64, zero bool) {
+		from, to = max(from, end), min(to, m.Size)
+		switch n := len(extents) - 1; {
+		case from >= to:
+			return
+		case n >= 0 && from == end && extents[n].Zero == zero:
+			extents[n].Length += to - from
+		default:
+			extents = append(extents, layer.Extent{Offset: from, Length: to - from, Zero: zero})
+		}
+		end = to
+	}
+	for p := range m.Pieces(0, m.Size) {
+		if p.Layer >= kept {
+			// Where the file was once cut within a block, the block has two sources.
+			add(roundDown(p.Offset), roundUp(p.Offset), false)
+			add(roundUp(p.Offset), roundUp(p.Offset+p.Length), p.Chunk == nil)
+		}
+	}
+	return extents
+}
