@@ -54,9 +54,12 @@ own survived, and each showed a promise that the oracle did not know:
 |---|---|---|
 | none; found by reading | `arbiter.Loop` | A background decision that failed (a bad read, an expired context) used up one of the collector's four turns in a group, but made no group, so no cut gave it back. After four, the collector of an idle shard waited for the next grant. `TestFailedDecisionsDoNotUseUpTheCollectorsShare` failed before the fix. |
 | 98468 | the oracle | It took a layer with no intact object for an open one, whose upload must not be aborted. That is wrong for the one sealed layer that the simulation itself robs, to see the alarm. Only that layer is now exempt, and the long run started again from seed 1. |
+| 19733 | `catalog.Audit` | New with the copies of ancestors. Their check read through a view of its own and dropped that view's error, so one failed read during `fsck` looked like wrong copies, raised the alarm and paused deletion. A failed read now fails the decision. The 2,000 seeds of a plain `go test` had passed. |
 
-We expected the simulation to find bugs in the catalog, the shard or the collector, which had never
-run. It found none.
+We expected many bugs in the first catalog, shard and collector, which had never run. A million schedules
+found none: 4.45 billion steps at commit 54353c2, in 19 min 53 s on 12 cores of a busy machine. The rarest
+path was reached in 4,161 of them. That was before rows kept copies of their ancestors, and seed 19733
+shows that a change to the core deserves more than the short run.
 
 Two weak spots were found by reading, and are not fixed:
 

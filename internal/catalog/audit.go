@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -84,11 +85,23 @@ func (v *View) auditLayer(l Layer) string {
 	}
 	// Timing can break a chain that is read outside the order, so these reads
 	// get a view of their own.
-	again, check := Layer{ID: l.ID, depth: l.depth}, NewView(v.shard, v.rows)
+	again, check := Layer{ID: l.ID, depth: l.depth}, NewView(v.shard, reporting{v.rows, v})
 	if check.cover(&again, parent); l.State.usable() && (again.above != l.above || again.skip != l.skip) {
 		return fmt.Sprintf("%v has wrong copies of its ancestors", l.ID)
 	}
 	return ""
+}
+
+// reporting tells a view of the reads that fail, which are no finding.
+type reporting struct {
+	engine.Reader
+	to *View
+}
+
+func (r reporting) Get(key []byte) ([]byte, bool, error) {
+	value, found, err := r.Reader.Get(key)
+	r.to.fail(err)
+	return value, found, err
 }
 
 func (v *View) auditSnapshot(s Snapshot) string {
