@@ -25,6 +25,8 @@ const (
 	LayerNotSealed   Reason = "layer_not_sealed"
 	ChainTooDeep     Reason = "chain_too_deep"
 	HolderFenced     Reason = "holder_fenced"
+	NameMoved        Reason = "name_moved"
+	SnapshotNamed    Reason = "snapshot_named"
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	Unauthenticated  Reason = "unauthenticated"
@@ -41,6 +43,8 @@ var codes = map[Reason]connect.Code{
 	LayerNotSealed:   connect.CodeFailedPrecondition,
 	ChainTooDeep:     connect.CodeFailedPrecondition,
 	HolderFenced:     connect.CodeFailedPrecondition,
+	NameMoved:        connect.CodeFailedPrecondition,
+	SnapshotNamed:    connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
 	Unauthenticated:  connect.CodeUnauthenticated,

@@ -51,6 +51,12 @@ const (
 	// PeerServiceRefuseHolderProcedure is the fully-qualified name of the PeerService's RefuseHolder
 	// RPC.
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
+	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
+	// RPC.
+	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
+	// PeerServiceClearSnapshotProcedure is the fully-qualified name of the PeerService's ClearSnapshot
+	// RPC.
+	PeerServiceClearSnapshotProcedure = "/tidemark.v1.PeerService/ClearSnapshot"
 	// PeerServiceListShardHoldsProcedure is the fully-qualified name of the PeerService's
 	// ListShardHolds RPC.
 	PeerServiceListShardHoldsProcedure = "/tidemark.v1.PeerService/ListShardHolds"
@@ -68,6 +74,8 @@ type PeerServiceClient interface {
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 }
@@ -125,6 +133,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
 			connect.WithClientOptions(opts...),
 		),
+		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
+			httpClient,
+			baseURL+PeerServiceStampSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("StampSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		clearSnapshot: connect.NewClient[Ticket, TicketResponse](
+			httpClient,
+			baseURL+PeerServiceClearSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		listShardHolds: connect.NewClient[ListShardHoldsRequest, ListHoldsResponse](
 			httpClient,
 			baseURL+PeerServiceListShardHoldsProcedure,
@@ -149,6 +169,8 @@ type peerServiceClient struct {
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	stampSnapshot      *connect.Client[Ticket, TicketResponse]
+	clearSnapshot      *connect.Client[Ticket, TicketResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
 	listShardSnapshots *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
 }
@@ -216,6 +238,24 @@ func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderR
 	return nil, err
 }
 
+// StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
+func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
+	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ClearSnapshot calls tidemark.v1.PeerService.ClearSnapshot.
+func (c *peerServiceClient) ClearSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
+	response, err := c.clearSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListShardHolds calls tidemark.v1.PeerService.ListShardHolds.
 func (c *peerServiceClient) ListShardHolds(ctx context.Context, req *ListShardHoldsRequest) (*ListHoldsResponse, error) {
 	response, err := c.listShardHolds.CallUnary(ctx, connect.NewRequest(req))
@@ -243,6 +283,8 @@ type PeerServiceHandler interface {
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 }
@@ -296,6 +338,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceStampSnapshotProcedure,
+		svc.StampSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("StampSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceClearSnapshotHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceClearSnapshotProcedure,
+		svc.ClearSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceListShardHoldsHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceListShardHoldsProcedure,
 		svc.ListShardHolds,
@@ -324,6 +378,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceJoinShardHandler.ServeHTTP(w, r)
 		case PeerServiceRefuseHolderProcedure:
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
+		case PeerServiceStampSnapshotProcedure:
+			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceClearSnapshotProcedure:
+			peerServiceClearSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceListShardHoldsProcedure:
 			peerServiceListShardHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceListShardSnapshotsProcedure:
@@ -363,6 +421,14 @@ func (UnimplementedPeerServiceHandler) JoinShard(context.Context, *JoinShardRequ
 
 func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RefuseHolder is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.StampSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ClearSnapshot is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error) {

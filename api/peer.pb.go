@@ -515,6 +515,95 @@ func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
+// The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/name.go.
+type Ticket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Ticket) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Ticket) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+type TicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketResponse) Reset() {
+	*x = TicketResponse{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketResponse) ProtoMessage() {}
+
+func (x *TicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
+func (*TicketResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
 // In these two, a page token is the last ID that the shard returned.
 type ListShardHoldsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +615,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +627,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +640,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -578,7 +667,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +679,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +692,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -651,13 +740,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\"\x16\n" +
-	"\x14RefuseHolderResponse\"f\n" +
+	"\x14RefuseHolderResponse\"<\n" +
+	"\x06Ticket\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x10\n" +
+	"\x0eTicketResponse\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xf7\x05\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xfd\x06\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -666,7 +759,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
-	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12T\n" +
+	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12A\n" +
+	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
+	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
 	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -682,7 +777,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
@@ -694,42 +789,48 @@ var file_peer_proto_goTypes = []any{
 	(*JoinShardResponse)(nil),         // 7: tidemark.v1.JoinShardResponse
 	(*RefuseHolderRequest)(nil),       // 8: tidemark.v1.RefuseHolderRequest
 	(*RefuseHolderResponse)(nil),      // 9: tidemark.v1.RefuseHolderResponse
-	(*ListShardHoldsRequest)(nil),     // 10: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 11: tidemark.v1.ListShardSnapshotsRequest
-	(*AddLayersRequest)(nil),          // 12: tidemark.v1.AddLayersRequest
-	(*ListHoldsRequest)(nil),          // 13: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 14: tidemark.v1.ListSnapshotsRequest
-	(*ReleaseRequest)(nil),            // 15: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 16: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 17: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 18: tidemark.v1.ReleaseResponse
-	(*ListHoldsResponse)(nil),         // 19: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 20: tidemark.v1.ListSnapshotsResponse
+	(*Ticket)(nil),                    // 10: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 11: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 12: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 13: tidemark.v1.ListShardSnapshotsRequest
+	(*AddLayersRequest)(nil),          // 14: tidemark.v1.AddLayersRequest
+	(*ListHoldsRequest)(nil),          // 15: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 16: tidemark.v1.ListSnapshotsRequest
+	(*ReleaseRequest)(nil),            // 17: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 18: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 19: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 20: tidemark.v1.ReleaseResponse
+	(*ListHoldsResponse)(nil),         // 21: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 22: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	12, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	13, // 1: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	14, // 2: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	14, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	15, // 1: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	16, // 2: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
 	0,  // 3: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	1,  // 4: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
 	3,  // 5: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	15, // 6: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	17, // 6: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
 	4,  // 7: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
 	6,  // 8: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
 	8,  // 9: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	10, // 10: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	11, // 11: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	16, // 12: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 13: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	17, // 14: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	18, // 15: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 16: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 17: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	9,  // 18: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	19, // 19: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	20, // 20: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	12, // [12:21] is the sub-list for method output_type
-	3,  // [3:12] is the sub-list for method input_type
+	10, // 10: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	10, // 11: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	12, // 12: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	13, // 13: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	18, // 14: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 15: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	19, // 16: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	20, // 17: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 18: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 19: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	9,  // 20: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	11, // 21: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	11, // 22: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	21, // 23: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	22, // 24: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	14, // [14:25] is the sub-list for method output_type
+	3,  // [3:14] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -747,7 +848,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

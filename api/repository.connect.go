@@ -16,6 +16,8 @@
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers
 //   holder_fenced       FailedPrecondition
+//   name_moved          FailedPrecondition   it does not point to what was expected
+//   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
 //   unauthenticated, permission_denied
@@ -62,6 +64,9 @@ const (
 	// RepositoryServiceListHoldersProcedure is the fully-qualified name of the RepositoryService's
 	// ListHolders RPC.
 	RepositoryServiceListHoldersProcedure = "/tidemark.v1.RepositoryService/ListHolders"
+	// RepositoryServiceHeartbeatProcedure is the fully-qualified name of the RepositoryService's
+	// Heartbeat RPC.
+	RepositoryServiceHeartbeatProcedure = "/tidemark.v1.RepositoryService/Heartbeat"
 	// RepositoryServiceFenceHostProcedure is the fully-qualified name of the RepositoryService's
 	// FenceHost RPC.
 	RepositoryServiceFenceHostProcedure = "/tidemark.v1.RepositoryService/FenceHost"
@@ -93,6 +98,15 @@ const (
 	// RepositoryServiceListSnapshotsProcedure is the fully-qualified name of the RepositoryService's
 	// ListSnapshots RPC.
 	RepositoryServiceListSnapshotsProcedure = "/tidemark.v1.RepositoryService/ListSnapshots"
+	// RepositoryServiceSetNameProcedure is the fully-qualified name of the RepositoryService's SetName
+	// RPC.
+	RepositoryServiceSetNameProcedure = "/tidemark.v1.RepositoryService/SetName"
+	// RepositoryServiceGetNameProcedure is the fully-qualified name of the RepositoryService's GetName
+	// RPC.
+	RepositoryServiceGetNameProcedure = "/tidemark.v1.RepositoryService/GetName"
+	// RepositoryServiceListNamesProcedure is the fully-qualified name of the RepositoryService's
+	// ListNames RPC.
+	RepositoryServiceListNamesProcedure = "/tidemark.v1.RepositoryService/ListNames"
 	// RepositoryServiceGetTopologyProcedure is the fully-qualified name of the RepositoryService's
 	// GetTopology RPC.
 	RepositoryServiceGetTopologyProcedure = "/tidemark.v1.RepositoryService/GetTopology"
@@ -102,6 +116,7 @@ const (
 type RepositoryServiceClient interface {
 	RegisterHost(context.Context, *RegisterHostRequest) (*RegisterHostResponse, error)
 	ListHolders(context.Context, *ListHoldersRequest) (*ListHoldersResponse, error)
+	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
@@ -113,6 +128,9 @@ type RepositoryServiceClient interface {
 	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	GetSnapshot(context.Context, *GetSnapshotRequest) (*GetSnapshotResponse, error)
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	SetName(context.Context, *SetNameRequest) (*SetNameResponse, error)
+	GetName(context.Context, *GetNameRequest) (*GetNameResponse, error)
+	ListNames(context.Context, *ListNamesRequest) (*ListNamesResponse, error)
 	GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error)
 }
 
@@ -137,6 +155,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServiceListHoldersProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("ListHolders")),
+			connect.WithClientOptions(opts...),
+		),
+		heartbeat: connect.NewClient[HeartbeatRequest, HeartbeatResponse](
+			httpClient,
+			baseURL+RepositoryServiceHeartbeatProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("Heartbeat")),
 			connect.WithClientOptions(opts...),
 		),
 		fenceHost: connect.NewClient[FenceHostRequest, FenceHostResponse](
@@ -205,6 +229,24 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(repositoryServiceMethods.ByName("ListSnapshots")),
 			connect.WithClientOptions(opts...),
 		),
+		setName: connect.NewClient[SetNameRequest, SetNameResponse](
+			httpClient,
+			baseURL+RepositoryServiceSetNameProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("SetName")),
+			connect.WithClientOptions(opts...),
+		),
+		getName: connect.NewClient[GetNameRequest, GetNameResponse](
+			httpClient,
+			baseURL+RepositoryServiceGetNameProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("GetName")),
+			connect.WithClientOptions(opts...),
+		),
+		listNames: connect.NewClient[ListNamesRequest, ListNamesResponse](
+			httpClient,
+			baseURL+RepositoryServiceListNamesProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("ListNames")),
+			connect.WithClientOptions(opts...),
+		),
 		getTopology: connect.NewClient[GetTopologyRequest, GetTopologyResponse](
 			httpClient,
 			baseURL+RepositoryServiceGetTopologyProcedure,
@@ -218,6 +260,7 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type repositoryServiceClient struct {
 	registerHost   *connect.Client[RegisterHostRequest, RegisterHostResponse]
 	listHolders    *connect.Client[ListHoldersRequest, ListHoldersResponse]
+	heartbeat      *connect.Client[HeartbeatRequest, HeartbeatResponse]
 	fenceHost      *connect.Client[FenceHostRequest, FenceHostResponse]
 	pin            *connect.Client[PinRequest, PinResponse]
 	release        *connect.Client[ReleaseRequest, ReleaseResponse]
@@ -229,6 +272,9 @@ type repositoryServiceClient struct {
 	deleteSnapshot *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
 	getSnapshot    *connect.Client[GetSnapshotRequest, GetSnapshotResponse]
 	listSnapshots  *connect.Client[ListSnapshotsRequest, ListSnapshotsResponse]
+	setName        *connect.Client[SetNameRequest, SetNameResponse]
+	getName        *connect.Client[GetNameRequest, GetNameResponse]
+	listNames      *connect.Client[ListNamesRequest, ListNamesResponse]
 	getTopology    *connect.Client[GetTopologyRequest, GetTopologyResponse]
 }
 
@@ -244,6 +290,15 @@ func (c *repositoryServiceClient) RegisterHost(ctx context.Context, req *Registe
 // ListHolders calls tidemark.v1.RepositoryService.ListHolders.
 func (c *repositoryServiceClient) ListHolders(ctx context.Context, req *ListHoldersRequest) (*ListHoldersResponse, error) {
 	response, err := c.listHolders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Heartbeat calls tidemark.v1.RepositoryService.Heartbeat.
+func (c *repositoryServiceClient) Heartbeat(ctx context.Context, req *HeartbeatRequest) (*HeartbeatResponse, error) {
+	response, err := c.heartbeat.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -349,6 +404,33 @@ func (c *repositoryServiceClient) ListSnapshots(ctx context.Context, req *ListSn
 	return nil, err
 }
 
+// SetName calls tidemark.v1.RepositoryService.SetName.
+func (c *repositoryServiceClient) SetName(ctx context.Context, req *SetNameRequest) (*SetNameResponse, error) {
+	response, err := c.setName.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetName calls tidemark.v1.RepositoryService.GetName.
+func (c *repositoryServiceClient) GetName(ctx context.Context, req *GetNameRequest) (*GetNameResponse, error) {
+	response, err := c.getName.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNames calls tidemark.v1.RepositoryService.ListNames.
+func (c *repositoryServiceClient) ListNames(ctx context.Context, req *ListNamesRequest) (*ListNamesResponse, error) {
+	response, err := c.listNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetTopology calls tidemark.v1.RepositoryService.GetTopology.
 func (c *repositoryServiceClient) GetTopology(ctx context.Context, req *GetTopologyRequest) (*GetTopologyResponse, error) {
 	response, err := c.getTopology.CallUnary(ctx, connect.NewRequest(req))
@@ -362,6 +444,7 @@ func (c *repositoryServiceClient) GetTopology(ctx context.Context, req *GetTopol
 type RepositoryServiceHandler interface {
 	RegisterHost(context.Context, *RegisterHostRequest) (*RegisterHostResponse, error)
 	ListHolders(context.Context, *ListHoldersRequest) (*ListHoldersResponse, error)
+	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
@@ -373,6 +456,9 @@ type RepositoryServiceHandler interface {
 	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	GetSnapshot(context.Context, *GetSnapshotRequest) (*GetSnapshotResponse, error)
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	SetName(context.Context, *SetNameRequest) (*SetNameResponse, error)
+	GetName(context.Context, *GetNameRequest) (*GetNameResponse, error)
+	ListNames(context.Context, *ListNamesRequest) (*ListNamesResponse, error)
 	GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error)
 }
 
@@ -393,6 +479,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceListHoldersProcedure,
 		svc.ListHolders,
 		connect.WithSchema(repositoryServiceMethods.ByName("ListHolders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceHeartbeatHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceHeartbeatProcedure,
+		svc.Heartbeat,
+		connect.WithSchema(repositoryServiceMethods.ByName("Heartbeat")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceFenceHostHandler := connect.NewUnaryHandlerSimple(
@@ -461,6 +553,24 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		connect.WithSchema(repositoryServiceMethods.ByName("ListSnapshots")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repositoryServiceSetNameHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceSetNameProcedure,
+		svc.SetName,
+		connect.WithSchema(repositoryServiceMethods.ByName("SetName")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceGetNameHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceGetNameProcedure,
+		svc.GetName,
+		connect.WithSchema(repositoryServiceMethods.ByName("GetName")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceListNamesHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceListNamesProcedure,
+		svc.ListNames,
+		connect.WithSchema(repositoryServiceMethods.ByName("ListNames")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repositoryServiceGetTopologyHandler := connect.NewUnaryHandlerSimple(
 		RepositoryServiceGetTopologyProcedure,
 		svc.GetTopology,
@@ -473,6 +583,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceRegisterHostHandler.ServeHTTP(w, r)
 		case RepositoryServiceListHoldersProcedure:
 			repositoryServiceListHoldersHandler.ServeHTTP(w, r)
+		case RepositoryServiceHeartbeatProcedure:
+			repositoryServiceHeartbeatHandler.ServeHTTP(w, r)
 		case RepositoryServiceFenceHostProcedure:
 			repositoryServiceFenceHostHandler.ServeHTTP(w, r)
 		case RepositoryServicePinProcedure:
@@ -495,6 +607,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case RepositoryServiceListSnapshotsProcedure:
 			repositoryServiceListSnapshotsHandler.ServeHTTP(w, r)
+		case RepositoryServiceSetNameProcedure:
+			repositoryServiceSetNameHandler.ServeHTTP(w, r)
+		case RepositoryServiceGetNameProcedure:
+			repositoryServiceGetNameHandler.ServeHTTP(w, r)
+		case RepositoryServiceListNamesProcedure:
+			repositoryServiceListNamesHandler.ServeHTTP(w, r)
 		case RepositoryServiceGetTopologyProcedure:
 			repositoryServiceGetTopologyHandler.ServeHTTP(w, r)
 		default:
@@ -512,6 +630,10 @@ func (UnimplementedRepositoryServiceHandler) RegisterHost(context.Context, *Regi
 
 func (UnimplementedRepositoryServiceHandler) ListHolders(context.Context, *ListHoldersRequest) (*ListHoldersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ListHolders is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.Heartbeat is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error) {
@@ -556,6 +678,18 @@ func (UnimplementedRepositoryServiceHandler) GetSnapshot(context.Context, *GetSn
 
 func (UnimplementedRepositoryServiceHandler) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ListSnapshots is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) SetName(context.Context, *SetNameRequest) (*SetNameResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.SetName is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) GetName(context.Context, *GetNameRequest) (*GetNameResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.GetName is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) ListNames(context.Context, *ListNamesRequest) (*ListNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ListNames is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error) {

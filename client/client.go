@@ -94,21 +94,39 @@ func (c *Client) Fence(ctx context.Context, holder, reason string) error {
 	return err
 }
 
-// Snapshot returns a snapshot and its chain, root first. It protects nothing.
-func (c *Client) Snapshot(ctx context.Context, id string) (*api.Snapshot, []*api.Layer, error) {
-	resp, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id})
+// Snapshot returns a snapshot and its chain, root first, by ID or by name. It
+// protects nothing.
+func (c *Client) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []*api.Layer, error) {
+	resp, err := following(ctx, c, snapshot, func(id string) (*api.GetSnapshotResponse, error) {
+		return c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id})
+	})
 	return resp.GetSnapshot(), resp.GetChain(), err
 }
 
 // Snapshots lists a namespace. An empty name means "default".
 func (c *Client) Snapshots(ctx context.Context, namespace string) iter.Seq2[*api.Snapshot, error] {
+	return c.Find(ctx, Query{Namespace: namespace})
+}
+
+// A Query selects the snapshots of a namespace that have all of some labels.
+type Query struct {
+	Namespace string
+	Labels    map[string]string
+	Sizes     bool // fill in each one's size and depth
+}
+
+// Find lists the snapshots that a Query selects, shard by shard.
+func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, error] {
 	return pages(func(token string) ([]*api.Snapshot, string, error) {
-		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: namespace, PageSize: pageSize, PageToken: token})
+		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{
+			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, PageSize: pageSize, PageToken: token,
+		})
 		return resp.GetSnapshots(), resp.GetNextPageToken(), err
 	})
 }
 
-// DeleteSnapshot deletes a snapshot. Holds on its chain stay in force.
+// DeleteSnapshot deletes a snapshot by its ID, unless it has a name. Holds on
+// its chain stay in force.
 func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
 	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id})
 	return err

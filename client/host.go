@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -21,9 +24,12 @@ type Host struct {
 func (h *Host) ID() string { return h.id }
 
 // Pin protects a snapshot's chain until the Hold is released, even if the
-// snapshot is deleted. After an error there is nothing to release.
+// snapshot is deleted. It takes an ID or a name. After an error there is
+// nothing to release.
 func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
-	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
+	return following(ctx, h.c, snapshot, func(id string) (*Hold, error) {
+		return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: id}})
+	})
 }
 
 // PinLayer is Pin for a sealed layer and its ancestors.
@@ -66,4 +72,23 @@ func (h *Host) Holds(ctx context.Context) iter.Seq2[*api.Hold, error] {
 		resp, err := h.c.rpc.ListHolds(ctx, &api.ListHoldsRequest{Holder: h.id, PageSize: pageSize, PageToken: token})
 		return resp.GetHolds(), resp.GetNextPageToken(), err
 	})
+}
+
+// KeepAlive sends heartbeats, through any outage, until ctx ends or one is
+// refused. If it returns api.HolderFenced, the holds are gone: stop the VMs.
+//
+// Once a holder has sent one, silence makes it a suspect, and a fence agent
+// may then power its host off.
+func (h *Host) KeepAlive(ctx context.Context) error {
+	for {
+		resp, err := h.c.rpc.Heartbeat(ctx, &api.HeartbeatRequest{Holder: h.id})
+		if err != nil {
+			return err
+		}
+		// The jitter spreads out a fleet that an outage has brought into step.
+		interval := max(time.Duration(resp.IntervalMs), 100) * time.Millisecond
+		if !clock.Sleep(ctx, interval-rand.N(interval/5)) {
+			return ctx.Err()
+		}
+	}
 }

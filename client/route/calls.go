@@ -21,8 +21,8 @@ type target struct {
 }
 
 var (
-	anyShard    = target{shard: -1}
-	holderShard = target{shard: 0}
+	anyShard   = target{shard: -1}
+	firstShard = target{shard: 0} // it has the holders and the names
 )
 
 // shardOf leaves it to a node to say what is wrong with a malformed ID.
@@ -39,15 +39,19 @@ func (t target) withStore() target {
 }
 
 func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
-	return call(ctx, r, holderShard, (*node).RegisterHost, req)
+	return call(ctx, r, firstShard, (*node).RegisterHost, req)
 }
 
 func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
-	return call(ctx, r, holderShard, (*node).ListHolders, req)
+	return call(ctx, r, firstShard, (*node).ListHolders, req)
+}
+
+func (r *Router) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	return call(ctx, r, firstShard, (*node).Heartbeat, req)
 }
 
 func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	return call(ctx, r, holderShard, (*node).FenceHost, req)
+	return call(ctx, r, firstShard, (*node).FenceHost, req)
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
@@ -88,6 +92,18 @@ func (r *Router) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (
 
 func (r *Router) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	return call(ctx, r, anyShard, (*node).ListSnapshots, req)
+}
+
+func (r *Router) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	return call(ctx, r, firstShard, (*node).SetName, req)
+}
+
+func (r *Router) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	return call(ctx, r, firstShard, (*node).GetName, req)
+}
+
+func (r *Router) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
+	return call(ctx, r, firstShard, (*node).ListNames, req)
 }
 
 func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,18 +12,42 @@ import (
 )
 
 func init() {
+	var suspects bool
 	cmd := &cobra.Command{
 		Use:   "holders [HOST]",
 		Short: "List the lives of a host, or of all hosts",
-		Example: `  tidemark holders
+		Long: `Holders shows each life as unwatched (it never sent a heartbeat), watched, suspect
+or fenced, with the evidence. A suspect keeps its holds until it is fenced.`,
+		Example: `  tidemark holders --suspects
   tidemark holders web-17 --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		r.row("HOLDER", "HOST", "BOOT ID", "FENCED")
-		return printAll(&r.printer, r.Holders(ctx, strings.Join(args, "")), func(h *api.Holder) []any {
-			return []any{h.Id, h.Host, h.BootId, h.Fenced}
-		})
+		r.row("HOLDER", "HOST", "BOOT ID", "STATE", "DETAILS")
+		for h, err := range r.Holders(ctx, strings.Join(args, "")) {
+			if err == nil && (h.Suspect || !suspects) {
+				state, details := holderState(h)
+				r.row(h.Id, h.Host, h.BootId, state, details)
+				err = r.object(h, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
+	cmd.Flags().BoolVar(&suspects, "suspects", false, "only those that have stopped sending heartbeats")
 	root.AddCommand(cmd)
+}
+
+func holderState(h *api.Holder) (state, details string) {
+	switch {
+	case h.Fenced:
+		return "fenced", timeOf(h.FencedUnixMs) + ": " + h.FenceReason
+	case h.Suspect:
+		return "suspect", strings.TrimSuffix("since "+timeOf(h.SuspectSinceUnixMs)+"; "+h.NotFencedBecause, "; ")
+	case h.Watched:
+		return "watched", fmt.Sprint("unheard for ", (time.Duration(h.UnheardMs) * time.Millisecond).Round(time.Second))
+	}
+	return "unwatched", ""
 }

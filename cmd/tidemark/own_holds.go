@@ -40,7 +40,7 @@ func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
 	if host.ID() == "" {
 		// Without a boot ID all boots share a holder, which the journals can bear.
 		boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-		if host, err = r.Register(ctx, machine, "cli-"+strings.TrimSpace(string(boot))); err != nil {
+		if host, err = r.Register(ctx, machine+"/cli", cmp.Or(strings.TrimSpace(string(boot)), "unknown")); err != nil {
 			return nil, err
 		}
 	}

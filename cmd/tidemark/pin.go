@@ -51,9 +51,9 @@ The hold outlives this command and never expires; end it with tidemark release.`
 	root.AddCommand(cmd)
 }
 
-// pin takes either kind of ID. Its first letter says which it is.
+// pin takes a name or either kind of ID. An ID's first letter says which it is.
 func (r *remote) pin(ctx context.Context, id string) (*client.Hold, error) {
-	if strings.HasPrefix(id, "l") {
+	if strings.HasPrefix(id, "l") && !client.IsName(id) {
 		return r.host().PinLayer(ctx, id)
 	}
 	return r.host().Pin(ctx, id)

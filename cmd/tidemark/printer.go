@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -80,6 +81,8 @@ func (p *printer) layers(layers ...*api.Layer) {
 }
 
 func byteCount(n int64) string { return humanize.IBytes(uint64(max(n, 0))) }
+
+func timeOf(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339) }
 
 func labelList(labels map[string]string) string {
 	var pairs []string

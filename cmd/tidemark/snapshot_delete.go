@@ -4,34 +4,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
 func init() {
+	var named bool
 	cmd := &cobra.Command{
 		Use:   "delete SNAPSHOT...",
 		Short: "Delete snapshots",
 		Long: `Delete removes snapshots for good. Their layers go within seconds, except those
-that another snapshot or a hold still needs.`,
-		Example: `  tidemark snapshot delete $SNAPSHOT
+that another snapshot or a hold still needs. Given a name, it removes that name
+and its snapshot. A snapshot with any other name is refused, unless --named.`,
+		Example: `  tidemark snapshot delete $SNAPSHOT python:3.11
   tidemark snapshot list --namespace ci --json | jq -r .id | xargs tidemark snapshot delete --yes`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		plan, err := deletionPlan(ctx, r, args)
-		if err != nil {
-			return err
+		plan := "This deletes for good, with the layers that nothing else needs:"
+		var doomed []deletion
+		for _, arg := range args {
+			d, line, err := planDeletion(ctx, r, arg)
+			if err != nil {
+				return err
+			}
+			if i := slices.IndexFunc(d.names, func(n string) bool { return !slices.Contains(args, n) }); i >= 0 && !named {
+				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
+			}
+			if !slices.ContainsFunc(doomed, func(other deletion) bool { return other.id == d.id }) {
+				doomed, plan = append(doomed, d), plan+"\n  "+line
+			}
 		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
-			for _, id := range args {
-				if err := r.DeleteSnapshot(ctx, id); err != nil {
+			for _, d := range doomed {
+				if err := d.carryOut(ctx, r); err != nil {
 					return err
 				}
-				r.row("deleted " + id)
-				if err := r.object(&api.DeleteSnapshotResponse{}, map[string]any{"snapshot": id}); err != nil {
+				r.row("deleted " + d.id)
+				if err := r.object(&api.DeleteSnapshotResponse{}, map[string]any{"snapshot": d.id}); err != nil {
 					return err
 				}
 			}
@@ -39,24 +54,45 @@ that another snapshot or a hold still needs.`,
 		})
 	})
 	r.asksFirst(cmd)
+	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
 	snapshotGroup.AddCommand(cmd)
 }
 
-func deletionPlan(ctx context.Context, r *remote, snapshots []string) (string, error) {
-	plan := "This deletes for good, with the layers that nothing else needs:"
-	for _, id := range snapshots {
-		s, chain, err := r.Snapshot(ctx, id)
-		if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
-			plan += fmt.Sprintf("\n  %s, which is gone already", id)
-			continue
-		} else if err != nil {
-			return "", err
+// A deletion is a snapshot, and the names that the user agreed to lose with it.
+type deletion struct {
+	id    string
+	names []string
+}
+
+// carryOut leaves alone a name that has moved since the plan was made. One that
+// has come since makes the deletion fail.
+func (d deletion) carryOut(ctx context.Context, r *remote) error {
+	for _, name := range d.names {
+		if err := r.MoveName(ctx, name, d.id, ""); err != nil && !errors.Is(err, api.NameMoved) {
+			return err
 		}
-		var size int64
-		for _, l := range chain {
-			size += l.Spec.GetSize()
-		}
-		plan += fmt.Sprintf("\n  %s in %s: %d layers, %s %s", id, s.Namespace, len(chain), byteCount(size), labelList(s.Labels))
 	}
-	return plan, nil
+	return r.DeleteSnapshot(ctx, d.id)
+}
+
+func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
+	s, chain, err := r.Snapshot(ctx, arg)
+	if gone := errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound); gone && !client.IsName(arg) {
+		return deletion{id: arg}, arg + ", which is gone already", nil
+	} else if err != nil {
+		return deletion{}, "", err
+	}
+	for _, l := range chain {
+		s.Size, s.Depth = s.Size+l.Spec.GetSize(), s.Depth+1
+	}
+	names, err := r.namesOf(ctx, s.Id)
+	return deletion{s.Id, names[s.Id]}, summary(s, names[s.Id]), err
+}
+
+func summary(s *api.Snapshot, names []string) string {
+	line := fmt.Sprintf("%s in %s: %d layers, %s, from %s %s", s.Id, s.Namespace, s.Depth, byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
+	if line = strings.TrimSpace(line); len(names) > 0 {
+		line += ", called " + strings.Join(names, " and ")
+	}
+	return line
 }

@@ -21,7 +21,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		r.row(fmt.Sprintf("snapshot %s in %s %s", s.Id, s.Namespace, labelList(s.Labels)))
+		r.row(fmt.Sprintf("snapshot %s in %s, from %s %s", s.Id, s.Namespace, timeOf(s.CreatedUnixMs), labelList(s.Labels)))
 		r.layers(chain...)
 		return r.object(&api.GetSnapshotResponse{Snapshot: s, Chain: chain}, nil)
 	})

@@ -64,6 +64,8 @@ func (v *View) audit(k key, data []byte) string {
 		return v.auditHold(h)
 	case tableKeeper:
 		return v.auditKeeper(k)
+	case tableName:
+		return v.auditName(k, data)
 	}
 	return ""
 }
@@ -115,6 +117,11 @@ func (v *View) auditSnapshot(s Snapshot) string {
 		return fmt.Sprintf("%v does not keep its head", s.ID)
 	case !v.has(namespaceKey(s.Namespace, s.ID.Serial)):
 		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
+	}
+	for _, l := range s.Labels {
+		if !v.has(labelKey(s.Namespace, l).serial(s.ID.Serial)) {
+			return fmt.Sprintf("%v is not listed under its label %q", s.ID, l.Name)
+		}
 	}
 	return ""
 }

@@ -9,9 +9,9 @@
 // that is not yet deleted. A child keeps its parent, so protecting one layer
 // protects its chain, and every decision looks at one layer.
 //
-// Read grant.go and collect.go first, then token.go, link.go and holder.go.
+// Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
 // keys.go draws the schema. Comments cite the invariants of ARCHITECTURE.md
-// as I1 to I10.
+// as I1 to I11.
 package catalog
 
 import "errors"
@@ -34,6 +34,9 @@ const (
 	UnknownLayer
 	UnknownSnapshot
 	SnapshotDeleted
+	UnknownName
+	NameMoved
+	SnapshotNamed
 )
 
 func (r Refusal) Error() string {
@@ -58,6 +61,12 @@ func (r Refusal) Error() string {
 		return "no such snapshot; it never existed here, or was deleted long ago"
 	case SnapshotDeleted:
 		return "the snapshot was deleted"
+	case UnknownName:
+		return "no snapshot has that name; it was never set, or was removed"
+	case NameMoved:
+		return "the name does not point to what was expected; read it again, and use a new token"
+	case SnapshotNamed:
+		return "the snapshot has a name; move or remove its names first"
 	}
 	return "refused"
 }

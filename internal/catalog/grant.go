@@ -205,6 +205,10 @@ type Publish struct {
 	Labels    []Label
 }
 
+// promptly is how close to its token's time, in milliseconds, a publish needs
+// no time of its own.
+const promptly = 1000
+
 // Publish seals the head if need be, and makes it a snapshot.
 func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 	s := Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, token: req.Token}
@@ -215,12 +219,16 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return record{}, err
 		}
+		if late := tx.env.Now - req.Token.UnixMilli(); late > promptly {
+			s.late = late
+		}
 		return tx.publish(s, tx.newSerial()), nil
 	})
 	if err != nil {
 		return Snapshot{}, err
 	}
-	s.ID, s.Deleted = ids.Snapshot{Shard: tx.shard, Serial: rec.serial}, !tx.lives(rec)
+	today, gone := tx.Snapshot(ids.Snapshot{Shard: tx.shard, Serial: rec.serial})
+	s.ID, s.Deleted, s.late = today.ID, gone != nil, today.late
 	return s, nil
 }
 
@@ -229,15 +237,25 @@ func (tx *Tx) publish(s Snapshot, serial uint64) record {
 	tx.put(snapshotKey(serial), &s)
 	tx.mark(headKey(s.Head.Serial, serial))
 	tx.mark(namespaceKey(s.Namespace, serial))
+	for _, l := range s.Labels {
+		tx.mark(labelKey(s.Namespace, l).serial(serial))
+	}
 	tx.State.Counts.Snapshots++
 	return record{outcome: published, serial: serial}
 }
 
-// DeleteSnapshot drops a head, if it is there. Holds on its chain stay.
-func (tx *Tx) DeleteSnapshot(id ids.Snapshot) {
+// DeleteSnapshot drops a head, if it is there. Holds on its chain stay. If
+// it may have a name, it returns the ticket that shard 0 must clear first (I11).
+func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	s, err := tx.Snapshot(id)
 	if err != nil {
-		return
+		return 0
+	}
+	if s.ticket > cleared {
+		return s.ticket
+	}
+	for _, l := range s.Labels {
+		tx.remove(labelKey(s.Namespace, l).serial(id.Serial))
 	}
 	s.Deleted, s.Labels = true, nil
 	tx.put(snapshotKey(id.Serial), &s)
@@ -247,4 +265,5 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot) {
 	tx.retire(s.token)
 	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
 	tx.dropped(s.Head.Serial)
+	return 0
 }

@@ -92,6 +92,7 @@ func (tx *Tx) Holders(host string, after ids.Holder, limit int) ([]Holder, error
 	holders := make([]Holder, len(numbers))
 	for i, number := range numbers {
 		holders[i] = tx.holder(number)
+		holders[i].Watch, holders[i].Watched = tx.Watched(number)
 	}
 	return holders, nil
 }
@@ -103,9 +104,10 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 		return false, UnknownHolder
 	}
 	if h := tx.holder(id.Number); !h.Fenced {
-		h.Fenced, h.fencedFor, h.fencedAt = true, reason, tx.env.Now
+		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.env.Now
 		tx.put(in(tableHolder).holder(id.Number), &h)
 		tx.mark(in(tableDriving).holder(id.Number))
+		tx.remove(watchedKey(id.Number))
 		tx.Refuse(id.Number)
 	}
 	return tx.has(in(tableDriving).holder(id.Number)), nil

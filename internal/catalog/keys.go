@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -24,6 +25,7 @@ const (
 	tableHeld   = 'h' // layer, serial of the hold
 
 	tableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
+	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot
 	tableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 
 	tableToken     = 't' // token → record
@@ -41,6 +43,10 @@ const (
 	tableHolder  = 'o' // holder → Holder
 	tableBoot    = 'i' // host, 0, boot ID → holder
 	tableDriving = 'F' // fenced holder that some shard may not yet refuse
+	tableWatched = 'W' // holder → Watched
+	tableName    = 'N' // name, 0 → Name
+	tableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
+	tableTicket  = 'T' // shard and serial of a snapshot → ticket
 )
 
 const (
@@ -55,6 +61,7 @@ func in(table byte) key { return append(make(key, 0, 24), table) }
 
 func (k key) serial(n uint64) key   { return binary.BigEndian.AppendUint64(k, n) }
 func (k key) holder(n uint32) key   { return binary.BigEndian.AppendUint32(k, n) }
+func (k key) shard(s ids.Shard) key { return binary.BigEndian.AppendUint16(k, uint16(s)) }
 func (k key) tag(b byte) key        { return append(k, b) }
 func (k key) text(s string) key     { return append(append(k, s...), 0) }
 func (k key) token(t ids.Token) key { return append(k, t[:]...) }
@@ -87,6 +94,8 @@ func (k key) holderAt(i int) uint32 {
 	return binary.BigEndian.Uint32(k[i:])
 }
 
+func (k key) textAt(i int) string { return string(k[i:max(i, len(k)-1)]) }
+
 func (k key) tokenAt(i int) (t ids.Token) {
 	copy(t[:], k[i:])
 	return t
@@ -112,5 +121,16 @@ func namespaceKey(namespace string, snapshot uint64) key {
 }
 
 func linkToKey(parent ids.Layer) key {
-	return key(binary.BigEndian.AppendUint16(in(tableLinkTo), uint16(parent.Shard))).serial(parent.Serial)
+	return in(tableLinkTo).shard(parent.Shard).serial(parent.Serial)
 }
+
+// labelKey has a hash, because a label may be a kilobyte long.
+func labelKey(namespace string, l Label) key {
+	sum := sha256.Sum256(key(nil).text(namespace).text(l.Name).text(l.Value))
+	return append(in(tableLabel), sum[:8]...)
+}
+
+func watchedKey(holder uint32) key { return in(tableWatched).holder(holder) }
+func nameKey(name string) key      { return in(tableName).text(name) }
+func namedKey(s ids.Snapshot) key  { return in(tableNamed).shard(s.Shard).serial(s.Serial) }
+func ticketKey(s ids.Snapshot) key { return in(tableTicket).shard(s.Shard).serial(s.Serial) }

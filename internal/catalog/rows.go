@@ -107,11 +107,25 @@ type Snapshot struct {
 	Labels    []Label // sorted by name
 	Deleted   bool
 
-	token ids.Token
+	token  ids.Token
+	late   int64  // how much later than its token it was published, if that matters
+	ticket uint64 // the latest under which it may have been named; see name.go
 }
 
+// Created returns when it was published, in Unix milliseconds. That is the time
+// in its token, which the row has anyway, unless the node's clock was well
+// ahead of it. So one wrong clock cannot make a snapshot look old.
+func (s *Snapshot) Created() int64 { return s.token.UnixMilli() + s.late }
+
 func (s *Snapshot) fields(c *codec) {
-	c.flags(&s.Deleted)
+	late, stamped := s.late != 0, s.ticket != 0
+	c.flags(&s.Deleted, &late, &stamped)
+	if late {
+		number(c, &s.late)
+	}
+	if stamped {
+		number(c, &s.ticket)
+	}
 	s.Head.Shard = s.ID.Shard
 	older(c, s.ID.Serial, &s.Head.Serial)
 	c.fixed(s.token[:])
@@ -141,9 +155,12 @@ type Holder struct {
 	ID           ids.Holder
 	Host, BootID string
 	Fenced       bool
+	FencedFor    string
+	FencedAt     int64
 
-	fencedFor string
-	fencedAt  int64
+	// From a row of its own.
+	Watched bool
+	Watch   Watched
 }
 
 func (h *Holder) fields(c *codec) {
@@ -151,8 +168,8 @@ func (h *Holder) fields(c *codec) {
 	c.text(&h.Host)
 	c.text(&h.BootID)
 	c.flags(&h.Fenced)
-	c.text(&h.fencedFor)
-	number(c, &h.fencedAt)
+	c.text(&h.FencedFor)
+	number(c, &h.FencedAt)
 }
 
 // A pointer is a row that only names another.

@@ -197,7 +197,7 @@ func (s *script) command(tx *catalog.Tx, words []string) (string, error) {
 	case "release":
 		tx.Release(s.holds[words[1]])
 	case "unpublish":
-		tx.DeleteSnapshot(s.snapshots[words[1]])
+		tx.DeleteSnapshot(s.snapshots[words[1]], 0)
 	case "condemn":
 		tx.Condemn(s.proposals)
 	case "confirm":

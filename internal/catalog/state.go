@@ -8,7 +8,7 @@ import (
 )
 
 // formatVersion changes whenever an older binary would misread the rows.
-const formatVersion = 2
+const formatVersion = 3
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.

@@ -22,6 +22,7 @@ const (
 	published
 	forwarded
 	loaded
+	renamed
 )
 
 // A record is the decision on a token (I8).
@@ -30,10 +31,10 @@ type record struct {
 	outcome     outcome
 
 	refusal Refusal   // refused
-	serial  uint64    // the hold, the snapshot, or the first filler layer
+	serial  uint64    // the hold, the snapshot, the first filler layer, or what a name pointed to
 	holder  uint32    // held
 	layer   uint64    // held
-	shard   ids.Shard // forwarded
+	shard   ids.Shard // forwarded, renamed
 }
 
 func (r *record) fields(c *codec) {
@@ -49,6 +50,9 @@ func (r *record) fields(c *codec) {
 		number(c, &r.serial)
 	case forwarded:
 		number(c, &r.shard)
+	case renamed:
+		number(c, &r.shard)
+		number(c, &r.serial)
 	default:
 		c.damaged = true
 	}
@@ -75,7 +79,7 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 		return rec, TokenExpired
 	}
 	if req.Holder.Number != linkHolder { // a link's token is from a node's clock, which proves nothing
-		if req.Token.UnixMilli() > tx.latest()+futureSlack {
+		if tx.fromFuture(req.Token) {
 			return rec, ErrFutureToken
 		}
 		tx.State.pace.witness(req.Token.UnixMilli() - tx.env.Uptime)
@@ -90,6 +94,8 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	tx.put(tokenKey(req.Token), &rec)
 	return rec, err
 }
+
+func (tx *Tx) fromFuture(t ids.Token) bool { return t.UnixMilli() > tx.latest()+futureSlack }
 
 // pace is what one arbiter remembers in order to move the horizon.
 type pace struct {

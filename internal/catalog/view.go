@@ -143,20 +143,6 @@ func (v *View) Snapshot(id ids.Snapshot) (Snapshot, error) {
 	return s, nil
 }
 
-// Snapshots lists a namespace, in the order of publication.
-func (v *View) Snapshots(namespace string, after uint64, limit int) []Snapshot {
-	var found []Snapshot
-	v.scan(namespaceKey(namespace, after+1), in(tableNamespace).text(namespace).end(), limit, func(k key, _ []byte) {
-		found = append(found, Snapshot{ID: ids.Snapshot{Shard: v.shard, Serial: k.lastSerial()}})
-	})
-	for i := range found {
-		if k := snapshotKey(found[i].ID.Serial); !v.get(k, &found[i]) {
-			v.damaged(k)
-		}
-	}
-	return found
-}
-
 // Holds lists a holder's holds on this shard, oldest first.
 func (v *View) Holds(holder uint32, after uint64, limit int) []Hold {
 	var found []Hold

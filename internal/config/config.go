@@ -35,6 +35,7 @@ type Node struct {
 	// Stores are the repository's buckets. Their number and order never change.
 	Stores    []Store   `toml:"store"`
 	Collector Collector `toml:"collector"`
+	Hosts     Hosts     `toml:"hosts"`
 	Testing   Testing   `toml:"testing,omitempty"`
 }
 
@@ -76,6 +77,7 @@ func Default() Node {
 		Replicas:     3,
 		ReplaceAfter: 2 * time.Minute,
 		CacheMiB:     1024,
+		Hosts:        defaultHosts(),
 		Collector: Collector{
 			TokenWindow:   time.Hour,
 			MarkRest:      5 * time.Minute,
@@ -162,7 +164,7 @@ func (n *Node) complete() error {
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}
-	return nil
+	return n.Hosts.check()
 }
 
 func parseURL(key, text string) (*url.URL, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/watch"
 )
 
 // lead takes one epoch after another, for as long as the engine says to try.
@@ -54,6 +55,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			return err
 		}
 		log.Info("arbitrating")
+		if id == 0 {
+			n.watchHosts(ctx, group, local)
+		}
 		defer n.router.Lead(local)()
 		group.Go(func() error {
 			chore.Run(ctx, log, local.Chores(collector.DefaultSizes.Batch))
@@ -69,4 +73,21 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		return nil
 	})
 	return group.Wait()
+}
+
+// watchHosts gives shard 0 its watch, and starts the fence agent's rounds.
+func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *server.Local) {
+	hosts := n.config.Hosts
+	local.Watch = watch.New(local.Arbiter, &n.clock, hosts, n.log)
+	group.Go(func() error {
+		chore.Run(ctx, n.log, local.Watch.Chores())
+		return nil
+	})
+	if agent := watch.NewAgent(hosts.FenceAgent); agent != nil {
+		fencer := &watch.Fencer{Watch: local.Watch, Config: hosts.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
+		group.Go(func() error {
+			fencer.Run(ctx)
+			return nil
+		})
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/watch"
 )
 
 const (
@@ -35,6 +36,7 @@ const (
 type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
+	Watch     *watch.Watch // only on shard 0
 }
 
 // A Router knows where each shard is.

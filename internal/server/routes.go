@@ -17,6 +17,10 @@ func (c calls) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*a
 	return via((*Local).ListHolders, (*peer).ListHolders).on(ctx, c, 0, req)
 }
 
+func (c calls) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	return via((*Local).Heartbeat, (*peer).Heartbeat).on(ctx, c, 0, req)
+}
+
 func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
 	return via((*Local).FenceHost, (*peer).FenceHost).on(ctx, c, 0, req)
 }
@@ -57,6 +61,18 @@ func (c calls) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReques
 
 func (c calls) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
 	return via((*Local).GetSnapshot, (*peer).GetSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
+func (c calls) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	return via((*Local).SetName, (*peer).SetName).on(ctx, c, 0, req)
+}
+
+func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	return via((*Local).GetName, (*peer).GetName).on(ctx, c, 0, req)
+}
+
+func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
+	return via((*Local).ListNames, (*peer).ListNames).on(ctx, c, 0, req)
 }
 
 func (c calls) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
@@ -126,12 +142,36 @@ func (c calls) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (
 	return via((*Local).RefuseHolder, (*peer).RefuseHolder).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return via((*Local).StampSnapshot, (*peer).StampSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
+func (c calls) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return via((*Local).ClearSnapshot, (*peer).ClearSnapshot).on(ctx, c, 0, req)
+}
+
 func (c calls) ListShardHolds(ctx context.Context, req *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
 	return via((*Local).ListShardHolds, (*peer).ListShardHolds).on(ctx, c, req.Shard, req)
 }
 
 func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	return via((*Local).ListShardSnapshots, (*peer).ListShardSnapshots).on(ctx, c, req.Shard, req)
+}
+
+// Heartbeat notes that a holder lives.
+func (l *Local) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	return l.Watch.Heartbeat(ctx, req)
+}
+
+// ListHolders adds what only the watch knows.
+func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+	reply, err := l.Shard.ListHolders(ctx, req)
+	for _, h := range reply.GetHolders() {
+		if id, err := ids.ParseHolder(h.Id); err == nil && h.Watched {
+			h.UnheardMs = l.Watch.Unheard(id.Number).Milliseconds()
+		}
+	}
+	return reply, err
 }
 
 // GetCollector says how the shard's collector is doing.

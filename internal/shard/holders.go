@@ -42,7 +42,11 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 		holders, reply.NextPageToken = holders[:size], holders[size-1].ID.String()
 	}
 	for _, h := range holders {
-		reply.Holders = append(reply.Holders, &api.Holder{Id: h.ID.String(), Host: h.Host, BootId: h.BootID, Fenced: h.Fenced})
+		reply.Holders = append(reply.Holders, &api.Holder{
+			Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
+			Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt,
+			Watched: h.Watched, Suspect: h.Watch.SuspectSince != 0, SuspectSinceUnixMs: h.Watch.SuspectSince, NotFencedBecause: h.Watch.NotFenced,
+		})
 	}
 	return reply, err
 }
@@ -103,7 +107,7 @@ func (s *Shard) Chores(batch int) []chore.Chore {
 	if s.ID != 0 {
 		return []chore.Chore{drain, {Name: "count shards", Step: s.learnShards}}
 	}
-	return []chore.Chore{drain, {Name: "drive fences", Step: s.driveAll}}
+	return []chore.Chore{drain, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets}}
 }
 
 func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {

@@ -133,9 +133,14 @@ func PageSize(asked int32) (int, error) {
 
 // request comes last, so that the fingerprint covers every other field.
 func (f *form) request(token, holder string) catalog.Request {
-	req := catalog.Request{Holder: field(f, "holder", holder, ids.ParseHolder)}
-	sum := sha256.Sum256(f.seen)
-	req.Fingerprint = [8]byte(sum[:])
-	req.Token = field(f, "token", token, ids.ParseToken)
+	id := field(f, "holder", holder, ids.ParseHolder)
+	req := f.fingerprint(token)
+	req.Holder = id
 	return req
+}
+
+// fingerprint is request for a call that has no holder.
+func (f *form) fingerprint(token string) catalog.Request {
+	sum := sha256.Sum256(f.seen)
+	return catalog.Request{Fingerprint: [8]byte(sum[:]), Token: field(f, "token", token, ids.ParseToken)}
 }

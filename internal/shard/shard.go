@@ -52,6 +52,9 @@ var reasons = map[catalog.Refusal]api.Reason{
 	catalog.UnknownLayer:    api.NotFound,
 	catalog.UnknownSnapshot: api.NotFound,
 	catalog.SnapshotDeleted: api.SnapshotDeleted,
+	catalog.UnknownName:     api.NotFound,
+	catalog.NameMoved:       api.NameMoved,
+	catalog.SnapshotNamed:   api.SnapshotNamed,
 }
 
 // Explain gives an error its reason. What is not known to be final is

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -29,14 +31,28 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	return &api.PublishResponse{Snapshot: snapshotReply(snapshot)}, nil
 }
 
-// DeleteSnapshot drops a head.
+// DeleteSnapshot drops a head. Only one that was ever named needs shard 0.
 func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	f := newForm("delete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.DeleteSnapshotResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.DeleteSnapshot(id) })
+	var last uint64
+	for range raceAttempts {
+		cleared := last
+		ticket, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) { return tx.DeleteSnapshot(id, cleared), nil })
+		if ticket == 0 {
+			return &api.DeleteSnapshotResponse{}, err
+		}
+		if _, err := s.Peers.ClearSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: ticket}); api.ReasonOf(err) == api.SnapshotNamed {
+			return nil, catalog.SnapshotNamed
+		} else if err != nil {
+			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
+		}
+		last = ticket
+	}
+	return nil, errors.New("the snapshot is being named")
 }
 
 // GetSnapshot reads a snapshot and its chain in one decision.
@@ -62,24 +78,43 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	return &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}, nil
 }
 
-// ListShardSnapshots lists a namespace's snapshots on this shard.
+// ListShardSnapshots lists a namespace's snapshots on this shard. A page is
+// too many reads for a decision, so it is read after an empty commit.
 func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	f, req := newForm("list"), shardReq.Request
-	namespace := f.namespace(req.GetNamespace())
-	after := optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot)
-	size := f.pageSize(req.GetPageSize())
+	query := catalog.Query{
+		Namespace: f.namespace(req.GetNamespace()),
+		Labels:    f.labels(req.GetLabels()),
+		After:     optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot).Serial,
+		Limit:     f.pageSize(req.GetPageSize()),
+	}
 	if f.err != nil {
 		return nil, f.err
 	}
-	snapshots, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Snapshot, error) {
-		return tx.Snapshots(namespace, after.Serial, size+1), nil
-	})
-	reply := &api.ListSnapshotsResponse{}
-	if len(snapshots) > size {
-		snapshots, reply.NextPageToken = snapshots[:size], snapshots[size-1].ID.String()
+	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
+		return nil, err
+	}
+	view, reply := s.Arbiter.Committed(), &api.ListSnapshotsResponse{}
+	snapshots, next := view.Snapshots(query)
+	if next != 0 {
+		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
 	}
 	for _, snapshot := range snapshots {
-		reply.Snapshots = append(reply.Snapshots, snapshotReply(snapshot))
+		var chain []catalog.Entry
+		if req.GetSizes() {
+			sizing := s.Arbiter.Committed()
+			if chain = sizing.Chain(snapshot.Head); sizing.Err() != nil {
+				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
+					return nil, sizing.Err()
+				}
+				continue // it was deleted just now
+			}
+		}
+		listed := snapshotReply(snapshot)
+		for _, e := range chain {
+			listed.Size, listed.Depth = listed.Size+e.Spec.Size, listed.Depth+1
+		}
+		reply.Snapshots = append(reply.Snapshots, listed)
 	}
-	return reply, err
+	return reply, view.Err()
 }

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// IsName tells a name, such as "python:latest", from an ID.
+func IsName(s string) bool { return ids.IsName(s) }
+
+// SetName points a name at a snapshot's ID, whatever it pointed to before,
+// which it returns. An empty snapshot removes the name. A snapshot cannot be
+// deleted while it has a name.
+func (c *Client) SetName(ctx context.Context, name, snapshot string) (previous string, err error) {
+	resp, err := c.rpc.SetName(ctx, &api.SetNameRequest{Token: ids.NewToken().String(), Name: name, Snapshot: snapshot})
+	return resp.GetPrevious(), err
+}
+
+// MoveName is SetName if the name points to from, and fails with
+// api.NameMoved otherwise. An empty from means that the name must be new.
+func (c *Client) MoveName(ctx context.Context, name, from, to string) error {
+	_, err := c.rpc.SetName(ctx, &api.SetNameRequest{Token: ids.NewToken().String(), Name: name, Snapshot: to, Expected: &from})
+	return err
+}
+
+// Resolve returns the ID that a name points to, or an ID as it is. It protects
+// nothing; give the name itself to Host.Pin.
+func (c *Client) Resolve(ctx context.Context, snapshot string) (string, error) {
+	if !IsName(snapshot) {
+		return snapshot, nil
+	}
+	resp, err := c.rpc.GetName(ctx, &api.GetNameRequest{Name: snapshot})
+	return resp.GetSnapshot(), err
+}
+
+// Names lists the names that start with a prefix, in order. If snapshot is not
+// empty, they are only those that point to that ID.
+func (c *Client) Names(ctx context.Context, prefix, snapshot string) iter.Seq2[*api.Name, error] {
+	return pages(func(token string) ([]*api.Name, string, error) {
+		resp, err := c.rpc.ListNames(ctx, &api.ListNamesRequest{Prefix: prefix, Snapshot: snapshot, PageSize: pageSize, PageToken: token})
+		return resp.GetNames(), resp.GetNextPageToken(), err
+	})
+}
+
+// following makes a call on a snapshot that may be given by name. If that
+// snapshot is gone, the name has moved on, and so does the call.
+func following[T any](ctx context.Context, c *Client, snapshot string, call func(id string) (T, error)) (result T, err error) {
+	if !IsName(snapshot) {
+		return call(snapshot)
+	}
+	for tried := ""; ; {
+		id, failure := c.Resolve(ctx, snapshot)
+		if failure != nil {
+			return result, failure
+		} else if id == tried {
+			return result, err // what was not found is something else
+		}
+		if result, err = call(id); !errors.Is(err, api.SnapshotDeleted) && !errors.Is(err, api.NotFound) {
+			return result, err
+		}
+		tried = id
+	}
+}

@@ -1,0 +1,56 @@
+package config
+
+import (
+	"errors"
+	"net/url"
+	"time"
+)
+
+// Hosts says what to do about holders that stop sending heartbeats.
+type Hosts struct {
+	// SuspectAfter is how long a holder is silent before it is a suspect.
+	SuspectAfter time.Duration `toml:"suspect_after"`
+	FenceAgent   FenceAgent    `toml:"fence_agent"`
+}
+
+// FenceAgent is a command or a webhook that powers a host off. With neither,
+// nobody is fenced automatically.
+type FenceAgent struct {
+	Command []string `toml:"command,omitempty"`
+	Webhook string   `toml:"webhook,omitempty"`
+
+	// After is how long a suspect is silent before the agent is run for it.
+	After   time.Duration `toml:"after"`
+	Timeout time.Duration `toml:"timeout"`
+	// The agent is run for at most AtOnce holders, and then not at all for Rest.
+	AtOnce int           `toml:"at_once"`
+	Rest   time.Duration `toml:"rest"`
+}
+
+func defaultHosts() Hosts {
+	return Hosts{
+		SuspectAfter: time.Minute,
+		FenceAgent:   FenceAgent{After: 5 * time.Minute, Timeout: time.Minute, AtOnce: 4, Rest: time.Minute},
+	}
+}
+
+func (h Hosts) check() error {
+	a := h.FenceAgent
+	hook, err := url.Parse(a.Webhook)
+	switch {
+	case h.SuspectAfter < time.Second:
+		return errors.New(`hosts.suspect_after: use a duration of "1s" or more`)
+	case len(a.Command) == 0 && a.Webhook == "":
+	case len(a.Command) > 0 && a.Webhook != "":
+		return errors.New("hosts.fence_agent: give a command or a webhook, not both")
+	case a.Webhook != "" && (err != nil || hook.Host == "" || hook.Scheme != "http" && hook.Scheme != "https"):
+		return errors.New(`hosts.fence_agent.webhook: give a URL like "https://host/path"`)
+	case a.After < h.SuspectAfter:
+		return errors.New("hosts.fence_agent.after: use at least hosts.suspect_after")
+	case a.Timeout < time.Second || a.Rest < time.Second:
+		return errors.New(`hosts.fence_agent: use "1s" or more for timeout and for rest`)
+	case a.AtOnce < 1:
+		return errors.New("hosts.fence_agent.at_once: use 1 or more")
+	}
+	return nil
+}

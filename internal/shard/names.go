@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// raceAttempts bounds the decisions of a naming or a deletion. They take more
+// than two only if they race with each other.
+const raceAttempts = 4
+
+// SetName points a name at a snapshot, or removes it. It runs on shard 0.
+func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	f := newForm("name")
+	naming := catalog.Naming{
+		Name: field(f, "name", req.Name, ids.ParseName),
+		To:   optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot),
+	}
+	if req.Expected != nil {
+		naming.From = new(optional(f, "expected", *req.Expected, ids.ParseSnapshot))
+	}
+	if naming.Request = f.fingerprint(req.Token); f.err != nil {
+		return nil, f.err
+	}
+	var last catalog.Stamped
+	for attempt := 1; ; attempt++ {
+		stamped := last
+		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return tx.SetName(naming, stamped) })
+		need, undecided := errors.AsType[catalog.NeedStamp](err)
+		if !undecided || attempt == raceAttempts {
+			reply := &api.SetNameResponse{}
+			if previous.Serial != 0 {
+				reply.Previous = previous.String()
+			}
+			return reply, err
+		}
+		last = catalog.Stamped{Ticket: need.Ticket}
+		switch _, err := s.Peers.StampSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: need.Ticket}); api.ReasonOf(err) {
+		case "":
+		case api.SnapshotDeleted:
+			last.Refusal = catalog.SnapshotDeleted
+		case api.NotFound:
+			last.Refusal = catalog.UnknownSnapshot
+		default:
+			return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
+		}
+	}
+}
+
+// StampSnapshot is the step of a naming that runs on the snapshot's shard.
+func (s *Shard) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return s.withTicket(ctx, req, (*catalog.Tx).Stamp)
+}
+
+// ClearSnapshot is the step of a deletion that runs on shard 0.
+func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return s.withTicket(ctx, req, (*catalog.Tx).Clear)
+}
+
+func (s *Shard) withTicket(ctx context.Context, req *api.Ticket, step func(*catalog.Tx, ids.Snapshot, uint64) error) (*api.TicketResponse, error) {
+	f := newForm("ticket")
+	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.TicketResponse, error) {
+		return &api.TicketResponse{}, step(tx, id, req.Ticket)
+	})
+}
+
+// GetName says what a name points to. It runs on shard 0.
+func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	f := newForm("get")
+	text := field(f, "name", req.Name, ids.ParseName)
+	if f.err != nil {
+		return nil, f.err
+	}
+	name, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Name, error) { return tx.Name(text) })
+	return &api.GetNameResponse{Snapshot: name.Snapshot.String()}, err
+}
+
+// ListNames runs on shard 0. A page token is the last name that it returned.
+func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
+	f := newForm("list")
+	prefix, of := f.text("prefix", req.Prefix, 0, maxName), optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	after, size := optional(f, "page_token", req.PageToken, ids.ParseName), f.pageSize(req.PageSize)
+	if f.err != nil {
+		return nil, f.err
+	}
+	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Name, error) { return tx.Names(of, prefix, after, size+1), nil })
+	reply := &api.ListNamesResponse{}
+	if len(names) > size {
+		names, reply.NextPageToken = names[:size], names[size-1].Name
+	}
+	for _, n := range names {
+		reply.Names = append(reply.Names, &api.Name{Name: n.Name, Snapshot: n.Snapshot.String()})
+	}
+	return reply, err
+}
+
+// expireTickets tidies up after namings that were given up half way.
+func (s *Shard) expireTickets(ctx context.Context) (time.Duration, error) {
+	if view := s.Arbiter.Committed(); !view.HasTickets() {
+		return 10 * time.Second, view.Err()
+	}
+	return 10 * time.Second, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.ExpireTickets(maxPage) })
+}

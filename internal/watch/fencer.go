@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+// A Fencer runs the fence agent for suspects, a few in each round, and fences
+// those for which it reports success. Nothing is noted before it runs: after a
+// failover the holder is still a suspect, and the agent is run again.
+type Fencer struct {
+	Watch  *Watch
+	Config config.FenceAgent
+	Node   string // this node's URL, for the record
+	Agent  Agent
+	Fence  func(context.Context, *api.FenceHostRequest) (*api.FenceHostResponse, error)
+
+	turns map[uint32]int // the round of each suspect's last turn
+	round int
+}
+
+// Run returns when ctx has ended.
+func (f *Fencer) Run(ctx context.Context) {
+	for rest := f.Watch.interval; clock.Sleep(ctx, rest); {
+		ran, err := f.runRound(ctx)
+		if err != nil && ctx.Err() == nil {
+			f.Watch.log.Warn("looking for holders to fence failed, and will be repeated", "error", err)
+		}
+		if rest = f.Watch.interval; ran > 0 {
+			rest = f.Config.Rest
+		}
+	}
+}
+
+func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
+	view := f.Watch.arbiter.Committed()
+	due := slices.DeleteFunc(view.AllWatched(), func(h catalog.Watched) bool { return h.SuspectSince == 0 || !f.due(h.Number) })
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	// Hosts for which the agent keeps failing must not use up every round.
+	turns := map[uint32]int{}
+	for _, h := range due {
+		turns[h.Number] = f.turns[h.Number]
+	}
+	f.turns, f.round = turns, f.round+1
+	slices.SortStableFunc(due, func(a, b catalog.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
+
+	var agents sync.WaitGroup
+	defer agents.Wait()
+	for _, suspect := range due {
+		// The commit also proves that this node still leads.
+		h, err := arbiter.Decide(ctx, f.Watch.arbiter, arbiter.Background, func(tx *catalog.Tx) (*catalog.Holder, error) {
+			if h, ok := tx.Fenceable(suspect.Number); ok {
+				return &h, nil
+			}
+			return nil, nil
+		})
+		if err != nil {
+			return ran, err
+		}
+		if h != nil && f.due(suspect.Number) {
+			turns[suspect.Number] = f.round
+			agents.Go(func() { f.fence(ctx, *h) })
+			if ran++; ran == f.Config.AtOnce {
+				break
+			}
+		}
+	}
+	return ran, nil
+}
+
+func (f *Fencer) due(holder uint32) bool { return f.Watch.silence(holder) > f.Config.After }
+
+func (f *Fencer) fence(ctx context.Context, h catalog.Holder) {
+	silence := f.Watch.silence(h.ID.Number)
+	log := f.Watch.log.With("holder", h.ID, "host", h.Host)
+	log.Warn("running the fence agent")
+	limited, cancel := context.WithTimeout(ctx, f.Config.Timeout)
+	evidence, err := f.Agent(limited, Suspect{Holder: h.ID.String(), Host: h.Host, BootID: h.BootID, SilentMillis: silence.Milliseconds()})
+	cancel()
+	if err != nil {
+		log.Warn("the fence agent failed, so the holder keeps its holds", "error", err)
+		why := record(fmt.Sprintf("the agent on %s failed: %v", f.Node, err))
+		// If this is lost, the next round notes it again.
+		_ = f.Watch.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.NotFenced(h.ID.Number, why) })
+		return
+	}
+	// The host is off, whatever heartbeats were still on their way.
+	reason := record(fmt.Sprintf("after %v of silence, the agent on %s reported success: %s", silence.Round(time.Second), f.Node, evidence))
+	if _, err := f.Fence(ctx, &api.FenceHostRequest{Holder: h.ID.String(), Reason: reason}); err != nil {
+		log.Warn("the fence is not finished, and will be taken up again", "reason", reason, "error", err)
+		return
+	}
+	log.Warn("fenced", "reason", reason)
+}
+
+// record makes one line that fits the reason of a fence.
+func record(text string) string {
+	const most = 1024
+	text = strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r <= ' ' }), " ")
+	return strings.ToValidUTF8(text[:min(len(text), most)], "")
+}
