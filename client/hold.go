@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -83,11 +84,12 @@ func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
 	close(h.asking)
 	h.asking = nil
 	switch {
-	case err != nil:
-		return nil, err
-	case hold.GetReleased():
+	// A granted token expires only after its hold has ended (I8).
+	case hold.GetReleased(), errors.Is(err, api.TokenExpired):
 		h.released.Store(true)
 		return nil, ErrReleased
+	case err != nil:
+		return nil, err
 	case len(signed) != len(h.layers):
 		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(signed))
 	}

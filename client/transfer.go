@@ -46,6 +46,7 @@ type (
 func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 	var pause backoff.Backoff
 	var stale *api.Transfer
+	var missed bool
 	for {
 		t, err := h.transfer(ctx, i, stale, sign)
 		if err != nil {
@@ -53,10 +54,13 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 		}
 		switch err := m.try(ctx, h.c.store, t).(type) {
 		case resign:
-			if stale != nil {
+			// Bytes are not called missing until a node has said, after they
+			// were first missed, that the hold stands.
+			firstMiss := err.error == ErrMissing && !missed
+			if stale != nil && !firstMiss {
 				return err.error
 			}
-			stale = t
+			stale, missed = t, missed || firstMiss
 		case again:
 			stale = nil
 			if ended := pause.Wait(ctx); ended != nil {

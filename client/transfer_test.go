@@ -86,6 +86,28 @@ func TestReadTellsALossFromAFence(t *testing.T) {
 	wantError(t, err, client.ErrReleased)
 }
 
+func TestAFenceIsNeverTakenForSomethingElse(t *testing.T) {
+	for name, fault := range map[string]func(*fake, request) bool{
+		"just after a URL was renewed": func(f *fake, r request) bool {
+			if r.name == "GET" && f.count("Pin") == 3 {
+				f.releaseAll()
+				f.with(func() { delete(f.objects, "/stored") })
+			}
+			return false
+		},
+		"long ago": func(_ *fake, r request) bool { return r.name == "Pin" && r.refuse(api.TokenExpired) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, hold := pinned(t)
+			wantContent(t, hold)
+			f.with(func() { f.signature++ })
+			f.inject(func(r request) bool { return fault(f, r) })
+			_, err := hold.Read(patient(t), 0)
+			wantError(t, err, client.ErrReleased)
+		})
+	}
+}
+
 func TestStoreOutageIsRetryableAndShowsNoURL(t *testing.T) {
 	f, hold := pinned(t)
 	wantContent(t, hold)

@@ -92,20 +92,23 @@ func (c *Chain) Images() []*Image {
 // MaxRead is the most that a Chain asks of its Source at once, but for an index.
 const MaxRead = 4 << 20
 
-var readBuffers = sync.Pool{New: func() any { return new([MaxRead]byte) }}
+// readBuffers grow as needed, because a lazy reader makes hundreds of small reads at once.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Read fetches and verifies chunks, and passes each to use, in order. The data
 // is valid only until use returns. Neighbours in an object share one read.
 func (c *Chain) Read(ctx context.Context, chunks []*Chunk, use func(chunk *Chunk, data []byte) error) error {
-	stored, plain := readBuffers.Get().(*[MaxRead]byte), chunkBuffers.Get().(*[ChunkSize]byte)
-	defer readBuffers.Put(stored)
+	buffer, plain := readBuffers.Get().(*[]byte), chunkBuffers.Get().(*[ChunkSize]byte)
+	defer readBuffers.Put(buffer)
 	defer chunkBuffers.Put(plain)
 	for len(chunks) > 0 {
 		first, n, size := chunks[0], 0, int64(0)
 		for ; n < len(chunks) && chunks[n].Layer == first.Layer && chunks[n].Offset == first.Offset+size && size+chunks[n].Stored <= MaxRead; n++ {
 			size += chunks[n].Stored
 		}
-		if err := c.source.ReadRange(ctx, first.Layer, stored[:size], first.Offset); err != nil {
+		*buffer = slices.Grow((*buffer)[:0], int(size))
+		stored := (*buffer)[:size]
+		if err := c.source.ReadRange(ctx, first.Layer, stored, first.Offset); err != nil {
 			return err
 		}
 		for _, chunk := range chunks[:n] {
