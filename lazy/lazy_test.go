@@ -1,0 +1,265 @@
+package lazy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	block = layer.BlockSize
+	mib   = 1 << 20
+)
+
+// A store is a chain in memory, with one file.
+type store struct {
+	layers  []*api.Layer
+	objects [][]byte
+	want    []byte // the file
+
+	before            func(context.Context) error // each request
+	requests, fetched atomic.Int64
+}
+
+func (s *store) Chain() []*api.Layer { return s.layers }
+
+func (s *store) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	s.requests.Add(1)
+	s.fetched.Add(int64(len(p)))
+	if s.before != nil {
+		if err := s.before(ctx); err != nil {
+			return err
+		}
+	}
+	copy(p, s.objects[i][offset:])
+	return nil
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newStore makes a file of random bytes. Layer i rewrites block i of every 64,
+// so that each 256 KiB has a piece of every layer; one layer writes zeros.
+func newStore(t *testing.T, size int64, depth int) *store {
+	s, random := &store{want: make([]byte, size)}, rand.NewChaCha8([32]byte{})
+	for i := range depth {
+		in := layer.Input{Name: "disk", Size: size, Data: bytes.NewReader(s.want), Whole: i == 0}
+		for at := int64(i) * block; i > 0 && at+block <= size; at += 64 * block {
+			in.Extents = append(in.Extents, layer.Extent{Offset: at, Length: block})
+		}
+		if i == 0 {
+			in.Extents = []layer.Extent{{Length: size}}
+		}
+		for _, e := range in.Extents {
+			if clear(s.want[e.Offset:][:e.Length]); i != 7 {
+				_, _ = random.Read(s.want[e.Offset:][:e.Length])
+			}
+		}
+		scratch, err := os.CreateTemp(t.TempDir(), "")
+		check(t, err)
+		object, err := layer.Build(t.Context(), scratch, nil, in)
+		check(t, err)
+		data, err := io.ReadAll(io.NewSectionReader(object, 0, object.Size))
+		check(t, errors.Join(err, scratch.Close()))
+		s.objects = append(s.objects, data)
+		s.layers = append(s.layers, &api.Layer{Id: fmt.Sprint(i), Spec: &api.LayerSpec{Kind: object.Kind, Size: object.Size}})
+	}
+	return s
+}
+
+func (s *store) open(t *testing.T, o Options) (*Snapshot, *File) {
+	snapshot, err := Open(t.Context(), s, o)
+	check(t, err)
+	t.Cleanup(snapshot.Close)
+	s.requests.Store(0)
+	s.fetched.Store(0)
+	return snapshot, snapshot.File("disk")
+}
+
+// read fails the test on wrong bytes, and returns any error.
+func (s *store) read(t *testing.T, f *File, offset, length int64) error {
+	got := bytes.Repeat([]byte{0xff}, int(length))
+	n, err := f.ReadAt(got, offset)
+	if !bytes.Equal(got[:n], s.want[offset:][:n]) || err == nil && n != len(got) {
+		t.Errorf("%d bytes at %d are wrong", length, offset)
+	}
+	return err
+}
+
+// roundTrips runs f on a fake clock, on which each request takes one second and
+// all else takes none. So the seconds are the most requests in a row.
+func (s *store) roundTrips(t *testing.T, f func(*testing.T)) (n int) {
+	s.before = func(context.Context) error { time.Sleep(time.Second); return nil }
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		f(t)
+		n = int(time.Since(began) / time.Second)
+	})
+	return n
+}
+
+func TestTheFirstReadTakesTwoRoundTripsAtAnyDepth(t *testing.T) {
+	for _, depth := range []int{1, 60} {
+		s := newStore(t, mib, depth)
+		for _, length := range []int64{block, 64 * block} { // of the root, and of every layer
+			if n := s.roundTrips(t, func(t *testing.T) {
+				_, f := s.open(t, Options{})
+				check(t, s.read(t, f, 0, length))
+			}); n != 2 {
+				t.Errorf("%d bytes at depth %d took %d round trips in a row", length, depth, n)
+			}
+		}
+	}
+}
+
+func TestReadAhead(t *testing.T) {
+	const size, step = 32 * mib, 128 << 10
+	for _, depth := range []int{1, 60} {
+		s := newStore(t, size, depth)
+		scan := func(o Options) int {
+			return s.roundTrips(t, func(t *testing.T) {
+				_, f := s.open(t, o)
+				for at := int64(0); at < size/2; at += step { // two streams, taking turns
+					check(t, errors.Join(s.read(t, f, at, step), s.read(t, f, size/2+at, step)))
+				}
+			})
+		}
+		without, with := scan(Options{ReadAhead: -1}), scan(Options{})
+		t.Logf("depth %d: %d round trips without read-ahead, and %d with it, in %d requests", depth, without, with, s.requests.Load())
+		if with > without/5 {
+			t.Errorf("depth %d: read-ahead only took the round trips from %d to %d", depth, without, with)
+		}
+		if stored := int64(len(bytes.Join(s.objects, nil))); s.fetched.Load() > stored {
+			t.Errorf("depth %d: it fetched %d bytes of %d", depth, s.fetched.Load(), stored)
+		}
+	}
+}
+
+func TestScatteredReadsFetchOnlyTheirChunksAndOnlyOnce(t *testing.T) {
+	s := newStore(t, 8*mib, 1)
+	s.roundTrips(t, func(t *testing.T) {
+		_, f := s.open(t, Options{})
+		for _, at := range []int64{5 * mib, mib, 7 * mib, 0, mib} {
+			var readers sync.WaitGroup
+			for range 3 {
+				readers.Go(func() { _ = s.read(t, f, at, block) })
+			}
+			readers.Wait()
+		}
+	})
+	if s.requests.Load() != 4 || s.fetched.Load() != 4*layer.ChunkSize {
+		t.Errorf("four chunks took %d requests and %d bytes", s.requests.Load(), s.fetched.Load())
+	}
+}
+
+func TestTheCacheKeepsTheLatestAndNoMore(t *testing.T) {
+	s := newStore(t, 4*mib, 1)
+	_, f := s.open(t, Options{Cache: 2 * layer.ChunkSize, ReadAhead: -1})
+	for i, step := range []struct{ at, requests int64 }{{0, 1}, {1, 2}, {0, 2}, {2, 3}, {0, 3}, {1, 4}} {
+		if check(t, s.read(t, f, step.at*mib, block)); s.requests.Load() != step.requests {
+			t.Fatalf("after read %d there were %d requests, want %d", i, s.requests.Load(), step.requests)
+		}
+	}
+}
+
+func TestManyReadersOfAFailingStore(t *testing.T) {
+	s, broken := newStore(t, 3*mib+123, 60), errors.New("broken")
+	for _, limit := range []int64{-1, 2 * mib, 0} {
+		s.before = nil
+		snapshot, f := s.open(t, Options{Cache: limit})
+		var failing atomic.Bool
+		failing.Store(true)
+		s.before = func(context.Context) error {
+			if failing.Load() && rand.N(20) == 0 {
+				return broken
+			}
+			return nil
+		}
+		var readers sync.WaitGroup
+		for seed := range uint64(8) {
+			readers.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 30 {
+					at := random.Int64N(f.Size())
+					if err := s.read(t, f, at, min(f.Size()-at, random.Int64N(1<<random.IntN(22)))); err != nil && !errors.Is(err, broken) {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		failing.Store(false)
+		snapshot.cache.requests.Wait()
+		check(t, s.read(t, f, 0, f.Size()))
+		snapshot.Close()
+		if c := snapshot.cache; c.size > max(0, c.limit) || len(c.entries) != c.used.Len() ||
+			!c.needed.TryAcquire(neededChunks) || !c.guessed.TryAcquire(guessedChunks) {
+			t.Errorf("a cache of %d has %d bytes in %d of %d entries, or has lost room", c.limit, c.size, c.used.Len(), len(c.entries))
+		}
+	}
+}
+
+func TestReaderAtContract(t *testing.T) {
+	s := newStore(t, 3*block+5, 3)
+	_, f := s.open(t, Options{})
+	check(t, iotest.TestReader(io.NewSectionReader(f, 0, f.Size()), s.want))
+	if err := s.read(t, f, f.Size()-1, 2); err != io.EOF {
+		t.Errorf("a read past the end got %v", err)
+	}
+	if _, err := f.ReadAt(make([]byte, 1), -1); err == nil {
+		t.Error("a read before the start succeeded")
+	}
+}
+
+func TestACorruptChunkFailsAlone(t *testing.T) {
+	s := newStore(t, mib, 1)
+	_, f := s.open(t, Options{})
+	s.objects[0][layer.ChunkSize+9] ^= 1
+	if err := s.read(t, f, 0, mib); !errors.Is(err, layer.ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+	requests := s.requests.Load()
+	if check(t, s.read(t, f, 2*layer.ChunkSize, 2*layer.ChunkSize)); s.requests.Load() != requests {
+		t.Error("the chunks after it were not kept")
+	}
+	s.objects[0][layer.ChunkSize+9] ^= 1
+	check(t, s.read(t, f, 0, mib))
+}
+
+func TestAStalledRequestIsMadeAnewUntilClose(t *testing.T) {
+	s := newStore(t, mib, 1)
+	synctest.Test(t, func(t *testing.T) {
+		snapshot, f := s.open(t, Options{})
+		s.before = func(ctx context.Context) error {
+			if s.requests.Load() != 3 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		check(t, s.read(t, f, 0, block))
+		time.AfterFunc(time.Minute, snapshot.Close)
+		for range 2 { // one that waits, and one that comes after
+			if err := s.read(t, f, mib/2, block); !errors.Is(err, fs.ErrClosed) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
