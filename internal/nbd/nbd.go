@@ -1,0 +1,148 @@
+// Package nbd serves read-only images over the Network Block Device protocol,
+// with the fixed newstyle handshake and simple replies. The reads of one
+// connection run side by side, because each may wait for a distant store.
+package nbd
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// An Export is one image. It must be safe for concurrent use.
+type Export interface {
+	io.ReaderAt
+	Size() int64
+}
+
+const (
+	requestMagic uint32 = 0x25609513
+	replyMagic   uint32 = 0x67446698
+
+	cmdRead       = 0
+	cmdWrite      = 1
+	cmdDisconnect = 2
+
+	errPermission uint32 = 1
+	errIO         uint32 = 5
+	errInvalid    uint32 = 22
+
+	// maxRead is what the protocol asks every server to take. A connection has
+	// that many bytes, or maxReads reads, in flight at most.
+	maxRead  = 32 << 20
+	maxReads = 64
+)
+
+// Serve serves the exports, by name, until ctx ends or the listener fails. It
+// closes the listener and every connection, and returns once no read is running.
+func Serve(ctx context.Context, listener net.Listener, exports map[string]Export) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer listener.Close()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		connections.Go(func() {
+			defer socket.Close()
+			defer context.AfterFunc(ctx, func() { socket.Close() })()
+			c := &connection{exports: exports, in: bufio.NewReader(socket), out: bufio.NewWriter(socket)}
+			export, err := c.handshake()
+			if err == nil {
+				err = c.transmit(ctx, export)
+			}
+			if err != nil && err != io.EOF && ctx.Err() == nil {
+				slog.Warn("an NBD connection ended", "error", err)
+			}
+		})
+	}
+}
+
+type connection struct {
+	exports map[string]Export
+	in      *bufio.Reader
+
+	replying sync.Mutex
+	out      *bufio.Writer
+}
+
+// put writes fields of fixed size. An error sticks, and Flush returns it.
+func (c *connection) put(fields ...any) {
+	for _, field := range fields {
+		_ = binary.Write(c.out, binary.BigEndian, field)
+	}
+}
+
+type request struct {
+	Magic          uint32
+	Flags, Command uint16
+	Cookie, Offset uint64
+	Length         uint32
+}
+
+func (c *connection) transmit(ctx context.Context, export Export) error {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	room, size := semaphore.NewWeighted(maxRead), uint64(export.Size())
+	for {
+		var req request
+		if err := binary.Read(c.in, binary.BigEndian, &req); err != nil {
+			return err
+		}
+		switch {
+		case req.Magic != requestMagic:
+			return errors.New("the client sent something other than a request")
+		case req.Command == cmdDisconnect:
+			return nil
+		case req.Command == cmdWrite:
+			if _, err := io.CopyN(io.Discard, c.in, int64(req.Length)); err != nil {
+				return err
+			}
+			c.reply(req, errPermission, nil)
+		case req.Command != cmdRead, req.Length > maxRead, req.Offset > size, uint64(req.Length) > size-req.Offset:
+			c.reply(req, errInvalid, nil)
+		default:
+			weight := max(int64(req.Length), maxRead/maxReads)
+			if err := room.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			reads.Go(func() {
+				defer room.Release(weight)
+				c.read(export, req)
+			})
+		}
+	}
+}
+
+// read sends all the bytes or none: a simple reply cannot take anything back.
+func (c *connection) read(export Export, req request) {
+	data := make([]byte, req.Length)
+	if n, err := export.ReadAt(data, int64(req.Offset)); n < len(data) {
+		slog.Error("a read failed, and its client gets an I/O error", "offset", req.Offset, "error", err)
+		c.reply(req, errIO, nil)
+		return
+	}
+	c.reply(req, 0, data)
+}
+
+func (c *connection) reply(req request, code uint32, data []byte) {
+	c.replying.Lock()
+	defer c.replying.Unlock()
+	c.put(replyMagic, code, req.Cookie)
+	_, _ = c.out.Write(data)
+	_ = c.out.Flush() // a broken socket also ends the loop that reads from it
+}
