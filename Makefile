@@ -9,13 +9,19 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build demo torture hardship test lint model simulate mutants fuzz power-cut generate system-packages clean help
+.PHONY: build demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
 
 demo: build ## Start a cluster, run the main job where one can watch it, and clean up
 	go run ./examples/demo
+
+demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM, fork it, and resume it, one fork lazily (needs Debian on x86-64)
+	go run ./examples/vm
+
+.tools/guest/initrd: $(wildcard examples/vm/guest/*)
+	examples/vm/guest/build.sh $(@D)
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores.
@@ -73,11 +79,11 @@ generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make th
 	@rm -f $(firstword $(subst @, ,$@))@*
 	@mkdir -p $(@D) && touch $@
 
-# The race detector needs a C compiler, and some tests use curl and jq as the client.
+# The race detector needs a C compiler. Some tests use curl, jq, Python or QEMU as the client.
 system-packages:
-	@{ command -v "$$(go env CC)" && command -v curl && command -v jq; } >/dev/null \
-		|| { apt-get update && apt-get install -y gcc libc6-dev curl jq; } \
-		|| { echo "install a C compiler, curl and jq, then run make again"; exit 1; }
+	@(for program in "$$(go env CC)" curl jq python3 qemu-img qemu-io qemu-system-x86_64; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev curl jq python3 qemu-utils qemu-system-x86; } \
+		|| { echo "install a C compiler, curl, jq, Python 3 and QEMU, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
 	rm -rf bin .tools
