@@ -59,7 +59,8 @@ own survived, and each showed a promise that the oracle did not know:
 We expected many bugs in the first catalog, shard and collector, which had never run. A million schedules
 found none: 4.45 billion steps at commit 54353c2, in 19 min 53 s on 12 cores of a busy machine. The rarest
 path was reached in 4,161 of them. That was before rows kept copies of their ancestors, and seed 19733
-shows that a change to the core deserves more than the short run.
+shows that a change to the core deserves more than the short run. After its fix, 100,000 schedules passed
+(commit aa0a72f).
 
 Two weak spots were found by reading, and are not fixed:
 
