@@ -50,7 +50,7 @@ SCHEDULES := 1000000
 simulate: ## Simulate a million schedules; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
 
-# Seven shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
+# Eight shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=
 TORTURE_2 := --spares 2
 TORTURE_3 := --nodes 5 --replicas 5
@@ -58,8 +58,9 @@ TORTURE_4 := --replicas 5 --spares 3
 TORTURE_5 := --nodes 4 --token-window 2m
 TORTURE_6 := --full-mark-only --token-window 10s
 TORTURE_7 := --shards 2 --more-shards 4 --stores 3 --spares 1
+TORTURE_8 := --engine postgres --spares 1 --more-shards 2
 
-torture: $(addprefix torture-,1 2 3 4 5 6 7) ## Break clusters under load for over an hour, and check every promise
+torture: $(addprefix torture-,1 2 3 4 5 6 7 8) ## Break clusters under load for over an hour, and check every promise
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
@@ -79,11 +80,13 @@ generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make th
 	@rm -f $(firstword $(subst @, ,$@))@*
 	@mkdir -p $(@D) && touch $@
 
-# The race detector needs a C compiler. Some tests use curl, jq, Python or QEMU as the client.
+# The race detector needs a C compiler. Some tests use curl, jq, Python or QEMU as the client,
+# and some start PostgreSQL servers, whose programs Debian keeps off the path.
 system-packages:
-	@(for program in "$$(go env CC)" curl jq python3 qemu-img qemu-io qemu-system-x86_64; do command -v $$program || exit; done) >/dev/null \
-		|| { apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev curl jq python3 qemu-utils qemu-system-x86; } \
-		|| { echo "install a C compiler, curl, jq, Python 3 and QEMU, then run make again"; exit 1; }
+	@(for dir in /usr/lib/postgresql/*/bin; do PATH="$$PATH:$$dir"; done; \
+		for program in "$$(go env CC)" initdb curl jq python3 qemu-img qemu-io qemu-system-x86_64; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev curl jq python3 qemu-utils qemu-system-x86 postgresql; } \
+		|| { echo "install a C compiler, curl, jq, Python 3, QEMU and PostgreSQL, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
 	rm -rf bin .tools

@@ -88,6 +88,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.Local.Nodes, "nodes", 0, "how many nodes to start (default 3)")
 	flags.IntVar(&f.Local.Shards, "shards", 0, "how many shards (default 4)")
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
+	flags.StringVar(&f.Local.Engine, "engine", "", engineUsage)
 	flags.IntVar(&f.CacheMiB, "cache-mib", 0, "each node's cache_mib (default that of a node)")
 
 	flags.IntVar(&f.Workers, "workers", max(2, runtime.NumCPU()/8), "worker processes on this machine")

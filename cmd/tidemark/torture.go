@@ -65,6 +65,7 @@ The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 	flags.IntVar(&o.Shards, "shards", o.Shards, "how many shards")
 	flags.IntVar(&o.MoreShards, "more-shards", o.MoreShards, "how many shards are added during the run")
 	flags.IntVar(&o.Stores, "stores", o.Stores, "how many object stores")
+	flags.StringVar(&o.Engine, "engine", "", engineUsage)
 	flags.StringSliceVar(&o.Kinds, "faults", nil, "only these kinds of fault, to narrow a failure down")
 	flags.DurationVar(&o.Gap, "gap", o.Gap, "the mean time between two faults")
 	flags.DurationVar(&o.Patience, "patience", o.Patience, "how long a healed cluster may take to serve, and to reclaim")

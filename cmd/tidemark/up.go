@@ -14,6 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 )
 
+const engineUsage = "raft, or postgres, which also starts a PostgreSQL primary and two standbys (default raft)"
+
 func init() {
 	var o local.Options
 	cmd := &cobra.Command{
@@ -44,6 +46,7 @@ starts it again.`,
 	flags.IntVar(&o.Nodes, "nodes", local.DefaultNodes, "how many nodes")
 	flags.IntVar(&o.Shards, "shards", local.DefaultShards, "how many shards")
 	flags.IntVar(&o.Stores, "stores", 1, "how many object stores")
+	flags.StringVar(&o.Engine, "engine", "", engineUsage)
 	flags.IntVar(&o.Port, "port", 7400, "the store's port; nodes count up from it and further stores down; 0 picks free ports")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
@@ -61,8 +64,8 @@ func runUp(ctx context.Context, o local.Options, out io.Writer) error {
 	} else if err != nil {
 		return err
 	}
-	for _, p := range append(cluster.Nodes(), cluster.Stores()...) {
-		fmt.Fprintf(out, "%-7s %s  pid %-7d log %s\n", p.Name, p.URL, p.PID(), p.Log)
+	for _, p := range cluster.Processes() {
+		fmt.Fprintf(out, "%-9s %s  pid %-7d log %s\n", p.Name, p.URL, p.PID(), p.Log)
 		go func() {
 			<-p.Done()
 			if ctx.Err() == nil {

@@ -33,7 +33,7 @@ func (r *run) gauges() gauges {
 	if r.own != nil {
 		g.nodes, g.peakMemory = usage(pids(r.own.Nodes()))
 		g.stores, _ = usage(pids(r.own.Stores()))
-		for _, node := range r.own.Nodes() {
+		for _, node := range append(r.own.Nodes(), r.own.Databases()...) {
 			g.disk += diskUsage(node.Dir)
 		}
 	}

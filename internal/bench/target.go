@@ -106,7 +106,7 @@ func (t *target) close() error {
 	}
 	if t.own != nil {
 		errs = append(errs, t.own.Close())
-		for _, p := range append(t.own.Nodes(), t.own.Stores()...) {
+		for _, p := range t.own.Processes() {
 			for _, crash := range p.Crashes() {
 				t.say("%s crashed: %v", p.Name, crash)
 			}

@@ -20,6 +20,8 @@ type File struct {
 	Nodes      []Node  `json:"nodes"`
 	Store      Store   `json:"store"`
 	MoreStores []Store `json:"more_stores,omitempty"`
+	// Databases are the PostgreSQL servers, if that is the engine, the primary first.
+	Databases []Process `json:"databases,omitempty"`
 }
 
 // A Process is what it takes to kill a node or store and to start it again.

@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/url"
 	"os"
@@ -31,6 +32,10 @@ type Node struct {
 	ReplaceAfter time.Duration `toml:"replace_after"`
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
+
+	// Engine is what stores and replicates the catalog. It never changes.
+	Engine   string   `toml:"engine"`
+	Postgres Postgres `toml:"postgres"`
 
 	// Stores are the repository's buckets. Their number and order never change.
 	Stores    []Store   `toml:"store"`
@@ -78,6 +83,8 @@ func Default() Node {
 		ReplaceAfter: 2 * time.Minute,
 		CacheMiB:     1024,
 		Hosts:        defaultHosts(),
+		Engine:       EngineRaft,
+		Postgres:     Postgres{Readers: 24},
 		Collector: Collector{
 			TokenWindow:   time.Hour,
 			MarkRest:      5 * time.Minute,
@@ -164,7 +171,7 @@ func (n *Node) complete() error {
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}
-	return n.Hosts.check()
+	return cmp.Or(n.checkEngine(), n.Hosts.check())
 }
 
 func parseURL(key, text string) (*url.URL, error) {

@@ -34,7 +34,10 @@ type Options struct {
 	Nodes, Shards, Stores int
 	// Port is the first store's. Nodes count up from it, and other stores down.
 	Port int
-	// StoresOnly starts no nodes, for tests that need nothing but buckets.
+	// Engine is a new cluster's, and defaults to Raft. With PostgreSQL, the
+	// cluster has a primary and two standbys, on free ports.
+	Engine string
+	// StoresOnly starts no nodes, for those who need only buckets and databases.
 	StoresOnly bool
 
 	// Configure may change the configuration of Nodes()[i] before it is written.
@@ -54,6 +57,7 @@ type Cluster struct {
 	plan          plan
 	ports         ports
 	nodes, stores []*Process
+	databases     []*Process
 	published     bool // cluster.json exists and must be kept current
 }
 
@@ -95,7 +99,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.prepare(); err != nil {
 		return err
 	}
-	if err := startAll(ctx, c.stores); err != nil {
+	if err := startAll(ctx, slices.Concat(c.stores, c.databases)); err != nil {
 		return err
 	}
 	if err := startAll(ctx, c.nodes); err != nil {
@@ -118,8 +122,8 @@ func (c *Cluster) prepare() error {
 		}
 		c.stores = append(c.stores, p)
 	}
-	if c.options.StoresOnly {
-		return nil
+	if err := c.prepareDatabases(); err != nil || c.options.StoresOnly {
+		return err
 	}
 	for _, port := range c.plan.NodePorts {
 		if err := c.appendNode(port); err != nil {
@@ -134,14 +138,22 @@ func (c *Cluster) prepare() error {
 	return nil
 }
 
-func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Process, err error) {
+func (c *Cluster) newProcess(name, command string, port int) *Process {
 	base := filepath.Join(c.options.Dir, name)
 	p := &Process{
-		Name: name, URL: "http://" + address(port), Listen: address(port),
+		Name: name, Listen: address(port),
 		Dir: base, Config: base + ".toml", Log: base + ".log",
-		readyPath: readyPath, started: c.publish,
+		started: c.publish,
 	}
 	p.Command = []string{c.options.Binary, command, "--config", p.Config}
+	return p
+}
+
+// describe returns a process that serves HTTP.
+func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Process, err error) {
+	p := c.newProcess(name, command, port)
+	p.URL = "http://" + p.Listen
+	p.probe = func(ctx context.Context) error { return probe(ctx, "http://"+p.Listen+readyPath) }
 	if c.options.Front != nil {
 		if p.URL, err = c.options.Front(name, p.Listen); err != nil {
 			return nil, fmt.Errorf("put a proxy before %s: %w", name, err)
@@ -164,6 +176,9 @@ func (c *Cluster) configureNode(i int) error {
 	settings.Shards, settings.Stores = c.plan.Shards, c.Buckets()
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)
+	}
+	if settings.Engine = c.plan.engine(); settings.Engine == config.EnginePostgres {
+		settings.Postgres.URL = c.DatabaseURL(c.databases[0])
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(i, &settings)
@@ -219,6 +234,9 @@ func (c *Cluster) Nodes() []*Process {
 // Stores returns the stores, in the repository's order.
 func (c *Cluster) Stores() []*Process { return slices.Clone(c.stores) }
 
+// Processes returns the nodes, the stores and the databases.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes(), c.stores, c.databases) }
+
 // Buckets returns the way to reach each store's bucket.
 func (c *Cluster) Buckets() []config.Store {
 	buckets := make([]config.Store, len(c.stores))
@@ -247,7 +265,11 @@ func (c *Cluster) file() clusterfile.File {
 	for i, b := range c.Buckets() {
 		stores = append(stores, clusterfile.Store{Store: b, Process: c.stores[i].entry()})
 	}
-	return clusterfile.File{Nodes: nodes, Store: stores[0], MoreStores: stores[1:]}
+	var databases []clusterfile.Process
+	for _, p := range c.databases {
+		databases = append(databases, p.entry())
+	}
+	return clusterfile.File{Nodes: nodes, Store: stores[0], MoreStores: stores[1:], Databases: databases}
 }
 
 func (c *Cluster) publish() error {
@@ -270,13 +292,13 @@ func (c *Cluster) withdraw() error {
 	return nil
 }
 
-// Close stops the nodes, then the stores. Their data stays. It may be called again.
+// Close stops the nodes, then the rest. Their data stays. It may be called again.
 func (c *Cluster) Close() error {
 	if c.lock == nil {
 		return nil
 	}
 	err := c.withdraw()
-	for _, processes := range [][]*Process{c.Nodes(), c.stores} {
+	for _, processes := range [][]*Process{c.Nodes(), slices.Concat(c.stores, c.databases)} {
 		var stops sync.WaitGroup
 		for _, p := range processes {
 			stops.Go(p.Stop)

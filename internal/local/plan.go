@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local/localpg"
 )
 
 // The shape of a new cluster, where Options do not say.
@@ -32,6 +34,10 @@ type plan struct {
 	StorePorts []int  `json:"store_ports"`
 	AccessKey  string `json:"access_key"`
 	SecretKey  string `json:"secret_key"`
+
+	// These are for the PostgreSQL engine only.
+	DatabasePorts []int  `json:"database_ports,omitempty"`
+	Password      string `json:"password,omitempty"`
 }
 
 // lockDir makes the directory and keeps other clusters out of it until the
@@ -71,6 +77,9 @@ func makePlan(o Options, held ports) (plan, error) {
 			return plan{}, fmt.Errorf("the cluster in %s was made with --%s %d, not %d; leave the flag out to resume it, or choose another directory", o.Dir, s.name, s.has, s.want)
 		}
 	}
+	if o.Engine != "" && o.Engine != p.engine() {
+		return plan{}, fmt.Errorf("the cluster in %s was made with --engine %s; leave the flag out to resume it, or choose another directory", o.Dir, p.engine())
+	}
 	if err := p.reserve(held); err != nil {
 		return plan{}, fmt.Errorf("%w; the cluster in %s needs that port, so stop the process that has it", err, o.Dir)
 	}
@@ -87,6 +96,8 @@ func newPlan(o Options, held ports) (plan, error) {
 	}
 	stores := cmp.Or(o.Stores, 1)
 	switch {
+	case o.Engine != "" && o.Engine != config.EngineRaft && o.Engine != config.EnginePostgres:
+		return plan{}, fmt.Errorf("engine: use %s or %s", config.EngineRaft, config.EnginePostgres)
 	case p.Founders < 1:
 		return plan{}, errors.New("nodes: use 1 or more")
 	case p.Shards < 1 || p.Shards > ids.MaxShards:
@@ -102,10 +113,20 @@ func newPlan(o Options, held ports) (plan, error) {
 	for i := range p.Founders {
 		p.NodePorts = append(p.NodePorts, p.port(1+i))
 	}
+	if o.Engine == config.EnginePostgres {
+		p.DatabasePorts, p.Password = make([]int, localpg.Servers), rand.Text()
+	}
 	if err := p.reserve(held); err != nil {
 		return plan{}, fmt.Errorf("%w; stop the process that has it, or choose another --port", err)
 	}
 	return p, p.save(o.Dir)
+}
+
+func (p plan) engine() string {
+	if len(p.DatabasePorts) > 0 {
+		return config.EnginePostgres
+	}
+	return config.EngineRaft
 }
 
 // port returns the port at a distance from the first store's, or 0 for any.
@@ -118,7 +139,7 @@ func (p plan) port(offset int) int {
 
 // reserve takes the plan's ports, and fills in those that are 0.
 func (p plan) reserve(held ports) (err error) {
-	for _, list := range [][]int{p.StorePorts, p.NodePorts} {
+	for _, list := range [][]int{p.StorePorts, p.NodePorts, p.DatabasePorts} {
 		for i := range list {
 			if list[i], err = held.take(list[i]); err != nil {
 				return err

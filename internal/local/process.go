@@ -19,7 +19,7 @@ import (
 // stopGrace is how long Stop waits before it kills.
 const stopGrace = 5 * time.Second
 
-// A Process is a node or a store, through all its restarts. Its methods are
+// A Process is a node, a store or a database server, through all its restarts. Its methods are
 // safe for concurrent use, and those that signal do nothing while it is down.
 type Process struct {
 	Name    string // such as "node1" or "store1"
@@ -30,8 +30,9 @@ type Process struct {
 	Log     string // the output of all its runs
 	Command []string
 
-	readyPath string
-	started   func() error // tells the cluster of a new PID
+	probe   func(context.Context) error // asks whether it serves
+	forks   bool                        // it is PostgreSQL, which is many processes
+	started func() error                // tells the cluster of a new PID
 
 	mu      sync.Mutex
 	last    *run
@@ -42,6 +43,7 @@ type Process struct {
 type run struct {
 	*os.Process
 	done    chan struct{}
+	forks   bool
 	ordered bool // we told it to end; guarded by Process.mu
 }
 
@@ -81,7 +83,7 @@ func (p *Process) spawn() error {
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a group of its own, the child does not see Ctrl-C before we stop it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	r := &run{done: make(chan struct{})}
+	r := &run{done: make(chan struct{}), forks: p.forks}
 	spawned := make(chan error)
 	go func() {
 		// Pdeathsig fires when the thread that forked ends, so keep the thread.
@@ -150,8 +152,14 @@ func (p *Process) Freeze() { p.current().signal(syscall.SIGSTOP) }
 func (p *Process) Thaw() { p.current().signal(syscall.SIGCONT) }
 
 func (r *run) signal(s syscall.Signal) {
-	if r != nil {
+	switch {
+	case r == nil:
+	case !r.forks:
 		_ = r.Signal(s) // fails only if the process has ended
+	case s == syscall.SIGTERM:
+		_ = r.Signal(syscall.SIGINT) // after SIGTERM, PostgreSQL would wait for its clients
+	default:
+		r.signalFamily(s)
 	}
 }
 
@@ -180,7 +188,7 @@ func (p *Process) end(s syscall.Signal) {
 func (p *Process) Ready(ctx context.Context) error {
 	r := p.current()
 	for {
-		err := probe(ctx, "http://"+p.Listen+p.readyPath)
+		err := p.probe(ctx)
 		if err == nil && r.alive() {
 			return nil
 		}

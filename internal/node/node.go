@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/store"
@@ -52,17 +53,13 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if n.layers, err = openRepository(ctx, c, log); err != nil {
 		return err
 	}
-	replicas, err := raft.Open(raft.Options{
-		Config: c, Dir: filepath.Join(c.Dir, "catalog"), Log: log,
-		Repository: n.layers.Repository(), Founded: n.layers.Founded,
-	})
+	mux := http.NewServeMux()
+	rejoined, err := n.openEngine(mux)
 	if err != nil {
 		return err
 	}
-	n.engine, n.router = replicas, server.NewRouter(c, n.layers.Repository(), replicas)
-	mux := http.NewServeMux()
-	mux.Handle("/cluster/", replicas.Handler())
-	n.router.Mount(mux, replicas.Rejoined)
+	n.router = server.NewRouter(c, n.layers.Repository(), n.engine)
+	n.router.Mount(mux, rejoined)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -70,6 +67,30 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	group.Go(func() error { return serve(ctx, listener, mux) })
 	group.Go(func() error { return n.checkBuckets(ctx) })
 	return group.Wait()
+}
+
+// openEngine also returns how to ask whether the engine has caught up since its start.
+func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error) {
+	if n.config.Engine == config.EnginePostgres {
+		database, err := postgres.Open(postgres.Options{
+			Config: n.config, Log: n.log, Repository: n.layers.Repository(), Founded: n.layers.Founded,
+		})
+		if err != nil {
+			return nil, err
+		}
+		n.engine = database
+		return database.Rejoined, nil
+	}
+	replicas, err := raft.Open(raft.Options{
+		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log,
+		Repository: n.layers.Repository(), Founded: n.layers.Founded,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.engine = replicas
+	mux.Handle("/cluster/", replicas.Handler())
+	return replicas.Rejoined, nil
 }
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {

@@ -114,6 +114,9 @@ func (o Options) command() string {
 	}
 	line += fmt.Sprintf(" --nodes %d --replicas %d --spares %d --shards %d --more-shards %d --stores %d --gap %v",
 		o.Nodes, o.Replicas, o.Spares, o.Shards, o.MoreShards, o.Stores, o.Gap)
+	if o.Engine != "" {
+		line += " --engine " + o.Engine
+	}
 	if o.FullMarkOnly {
 		line += " --full-mark-only"
 	}

@@ -53,6 +53,7 @@ type Options struct {
 
 	// Binary is the program that a local cluster runs. It defaults to this one.
 	Binary                string
+	Engine                string
 	Nodes, Shards, Stores int
 	FullMarkOnly          bool
 }
@@ -122,7 +123,7 @@ func (r *run) start(ctx context.Context) (err error) {
 	if file == nil {
 		r.network = proxy.New(r.Seed, r.record)
 		r.cluster, err = local.Start(ctx, local.Options{Binary: r.Binary, Dir: filepath.Join(r.Dir, clusterName),
-			Nodes: r.Nodes, Shards: r.Shards, Stores: r.Stores, Configure: r.configure, Front: r.front})
+			Nodes: r.Nodes, Shards: r.Shards, Stores: r.Stores, Engine: r.Engine, Configure: r.configure, Front: r.front})
 		if err != nil {
 			return err
 		}
@@ -206,7 +207,7 @@ func (r *run) stop() (err error) {
 		return nil
 	}
 	err = r.cluster.Close()
-	for _, p := range append(r.cluster.Nodes(), r.cluster.Stores()...) {
+	for _, p := range r.cluster.Processes() {
 		log, unread := os.ReadFile(p.Log)
 		err = errors.Join(err, unread)
 		for _, sign := range []string{"WARNING: DATA RACE", "panic serving"} {

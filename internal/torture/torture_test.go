@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -92,6 +95,16 @@ func TestShortTorture(t *testing.T) {
 	requireClean(t, o, v, err)
 	if len(v.Faults) < 10 {
 		t.Errorf("made only %d faults", len(v.Faults))
+	}
+}
+
+func TestShortTortureOnPostgres(t *testing.T) {
+	o := small(t)
+	o.Engine, o.Duration, o.Gap, o.Spares, o.Rate = config.EnginePostgres, 40*time.Second, 1500*time.Millisecond, 1, 10
+	v, err := Run(t.Context(), o)
+	requireClean(t, o, v, err)
+	if !slices.ContainsFunc(v.Faults, func(f history.Event) bool { return strings.HasPrefix(f.Name, "postgres-") }) {
+		t.Errorf("none of the %d faults befell PostgreSQL", len(v.Faults))
 	}
 }
 

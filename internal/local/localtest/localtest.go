@@ -82,7 +82,7 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 		if err := c.Close(); err != nil {
 			t.Error(err)
 		}
-		processes := append(c.Nodes(), c.Stores()...)
+		processes := c.Processes()
 		for _, p := range processes {
 			checkHealth(t, p)
 		}

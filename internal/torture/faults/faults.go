@@ -62,8 +62,10 @@ var kinds = []kind{
 }
 
 // Kinds returns the names of the kinds of fault.
-func Kinds() (names []string) {
-	for _, k := range kinds {
+func Kinds() []string { return kindNames(slices.Concat(kinds, postgresKinds)) }
+
+func kindNames(list []kind) (names []string) {
+	for _, k := range list {
 		names = append(names, k.name)
 	}
 	return names
@@ -94,6 +96,8 @@ type Injector struct {
 	founders int
 	deck     []kind
 	stores   []*process
+	// databases are the PostgreSQL servers, the primary first, if that is the engine.
+	databases []*process
 
 	// disks is held from the start of a disk's damage until that is repaired,
 	// and guards the counts of what came and went.
@@ -115,12 +119,16 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 	for _, p := range cluster.Nodes() {
 		in.nodes = append(in.nodes, &process{Process: p})
 	}
+	for _, p := range cluster.Databases() {
+		in.databases = append(in.databases, &process{Process: p})
+	}
+	possible := in.possibleKinds()
 	for _, name := range o.Kinds {
-		if !slices.Contains(Kinds(), name) {
-			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(Kinds(), ", "))
+		if !slices.Contains(kindNames(possible), name) {
+			return nil, fmt.Errorf("there is no fault %q for this engine; choose from %s", name, strings.Join(kindNames(possible), ", "))
 		}
 	}
-	for _, k := range kinds {
+	for _, k := range possible {
 		if len(o.Kinds) == 0 && (k.name != addShard || o.MoreShards > 0) || slices.Contains(o.Kinds, k.name) {
 			in.deck = append(in.deck, slices.Repeat([]kind{k}, k.cards)...)
 		}

@@ -36,7 +36,7 @@ type process struct {
 func (in *Injector) Supervise(ctx context.Context) {
 	for last := false; !last; {
 		last = !sleep(ctx, 200*time.Millisecond)
-		for _, p := range append(in.live(), in.stores...) {
+		for _, p := range slices.Concat(in.live(), in.stores, in.databases) {
 			in.check(p.supervise(in.record))
 		}
 	}

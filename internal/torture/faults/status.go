@@ -37,6 +37,9 @@ func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
 // unsettled says why the cluster is not at full strength, or "" if it is: each
 // shard has all its voters, on nodes that exist, past the start gate and caught up.
 func (in *Injector) unsettled(ctx context.Context) string {
+	if len(in.databases) > 0 {
+		return in.unready(ctx)
+	}
 	nodes, reports := in.live(), map[string]report{}
 	for _, n := range nodes {
 		var r report

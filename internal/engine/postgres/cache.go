@@ -1,0 +1,172 @@
+package postgres
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+const (
+	// entryCost is about what a row or a span takes besides its bytes.
+	entryCost = 64
+	// run is how many rows are evicted, or copied for a scan, at a time.
+	run = 64
+)
+
+// A cache has every row in some spans of keys, so it also knows which keys do
+// not exist. That matters, because an arbiter reads one row at a time, and many
+// of its reads are to make sure that a token is new or a holder not fenced.
+//
+// It is exact, since nobody else writes during an epoch. A nil cache knows
+// nothing. It is not safe for concurrent use, except for get.
+type cache struct {
+	rows  btree.Map[string, string]
+	spans btree.Map[string, string] // from → to; no two touch
+
+	size, budget int
+	hand         string // where eviction goes on
+}
+
+func newCache(budget int) *cache { return &cache{budget: budget} }
+
+func cost(a, b string) int { return len(a) + len(b) + entryCost }
+
+// spanAt returns the last span that starts at or before a key, or two empty strings.
+func (c *cache) spanAt(key string) (from, to string) {
+	c.spans.Descend(key, func(f, t string) bool {
+		from, to = f, t
+		return false
+	})
+	return from, to
+}
+
+func (c *cache) get(key string) (value string, found, known bool) {
+	if c == nil {
+		return "", false, false
+	}
+	if value, found = c.rows.Get(key); found {
+		return value, true, true
+	}
+	_, to := c.spanAt(key)
+	return "", false, key < to
+}
+
+// scan returns the rows of a range as they are now, or nil unless it has them all.
+func (c *cache) scan(from, to string) iter.Seq[row] {
+	if c == nil {
+		return nil
+	}
+	if _, end := c.spanAt(from); end < to {
+		return nil
+	}
+	if rows := first(&c.rows, from, to); len(rows) < run {
+		return slices.Values(rows)
+	}
+	// A copy is free now, but makes the next writes slow.
+	view := c.rows.Copy()
+	return func(yield func(row) bool) {
+		view.Ascend(from, func(key, value string) bool { return key < to && yield(row{key, value}) })
+	}
+}
+
+// first returns up to a run of a tree's entries in a range.
+func first(tree *btree.Map[string, string], from, to string) (rows []row) {
+	tree.Ascend(from, func(key, value string) bool {
+		if key < to {
+			rows = append(rows, row{key, value})
+		}
+		return key < to && len(rows) < run
+	})
+	return rows
+}
+
+// fill records that these are all the rows of a range.
+func (c *cache) fill(from, to string, rows []row) {
+	c.cover(from, to)
+	for _, r := range rows {
+		c.set(&c.rows, r.key, r.value)
+	}
+	c.evict()
+}
+
+func (c *cache) apply(writes []write) {
+	for _, w := range writes {
+		switch w.op {
+		case engine.Put:
+			if _, to := c.spanAt(w.key); to <= w.key {
+				c.cover(w.key, successor(w.key))
+			}
+			c.set(&c.rows, w.key, w.value)
+		case engine.Delete:
+			c.remove(&c.rows, w.key)
+			if to, _ := c.spans.Get(w.key); to == successor(w.key) {
+				c.remove(&c.spans, w.key) // few deleted keys are asked for again
+			}
+		case engine.DeleteRange:
+			for rows := first(&c.rows, w.key, w.value); len(rows) > 0; rows = first(&c.rows, w.key, w.value) {
+				for _, r := range rows {
+					c.remove(&c.rows, r.key)
+				}
+			}
+		}
+	}
+	c.evict()
+}
+
+// cover adds a span, and merges it with those that it touches.
+func (c *cache) cover(from, to string) {
+	if start, end := c.spanAt(from); end >= from && end != "" {
+		from = start
+	}
+	for {
+		start, end := c.spanAt(to)
+		if start < from || end == "" {
+			break
+		}
+		to = max(to, end)
+		c.remove(&c.spans, start)
+	}
+	c.set(&c.spans, from, to)
+}
+
+// evict goes round the keys and forgets what it comes to. That is no better
+// than evicting at random, but costs a read nothing, and a hot row is back
+// after one round trip.
+func (c *cache) evict() {
+	for c.size > c.budget {
+		var from, to string
+		c.spans.Ascend(c.hand, func(f, t string) bool {
+			from, to = f, t
+			return false
+		})
+		if c.hand = to; to == "" {
+			continue
+		}
+		c.remove(&c.spans, from)
+		rows := first(&c.rows, from, to)
+		for _, r := range rows {
+			c.remove(&c.rows, r.key)
+		}
+		if len(rows) == run {
+			if c.hand = successor(rows[run-1].key); c.hand < to {
+				c.set(&c.spans, c.hand, to)
+			}
+		}
+	}
+}
+
+func (c *cache) set(tree *btree.Map[string, string], key, value string) {
+	if old, had := tree.Set(key, value); had {
+		c.size -= cost(key, old)
+	}
+	c.size += cost(key, value)
+}
+
+func (c *cache) remove(tree *btree.Map[string, string], key string) {
+	if old, had := tree.Delete(key); had {
+		c.size -= cost(key, old)
+	}
+}

@@ -1,0 +1,147 @@
+// Package postgres is the engine for operators who already run PostgreSQL. The
+// database keeps and replicates the rows; nodes keep only a cache, and hold
+// leases that say which of them should arbitrate each shard. docs/postgres.md
+// says what the database and its failover must guarantee.
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// patience bounds each exchange with the database, which may be frozen.
+const patience = 5 * time.Second
+
+// The SQLSTATEs that schema.sql raises.
+const (
+	codeUnsafe = "TM001"
+	codeStale  = "TM002"
+)
+
+func hasCode(err error, code string) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Code == code
+}
+
+// sessionSettings make every statement an index lookup that is planned once.
+// Statistics lag far behind tables that churn as these do.
+var sessionSettings = map[string]string{
+	"application_name":                    "tidemark",
+	"plan_cache_mode":                     "force_generic_plan",
+	"enable_seqscan":                      "off",
+	"enable_bitmapscan":                   "off",
+	"jit":                                 "off",
+	"max_parallel_workers_per_gather":     "0",
+	"default_transaction_isolation":       "read committed",
+	"client_min_messages":                 "warning", // the writer must see them
+	"idle_in_transaction_session_timeout": "30s",     // a frozen node must not hold up vacuum
+}
+
+// Options are what the engine needs from its node.
+type Options struct {
+	Config     config.Node
+	Log        *slog.Logger
+	Repository ids.Repository
+	// Founded reports whether a shard has ever served. Such a shard is not made
+	// again, because an empty catalog would take all its objects for strays.
+	Founded func(context.Context, ids.Shard) (bool, error)
+}
+
+// An Engine is an engine.Engine on a PostgreSQL database.
+type Engine struct {
+	Options
+	pool   *pgxpool.Pool
+	roster atomic.Pointer[roster]
+}
+
+// Open returns an engine that does not connect until Run.
+func Open(o Options) (*Engine, error) {
+	settings, err := pgxpool.ParseConfig(o.Config.Postgres.URL)
+	if err != nil { // it may quote the password
+		return nil, errors.New(`postgres.url: write it like "postgres://user:password@host:5432/database", and check the files that it names`)
+	}
+	maps.Copy(settings.ConnConfig.RuntimeParams, sessionSettings)
+	settings.ConnConfig.ConnectTimeout = patience
+	// A standby's rows may be older than a commit that has been acknowledged.
+	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	settings.MaxConns = int32(o.Config.Postgres.Readers)
+	e := &Engine{Options: o}
+	e.roster.Store(&roster{})
+	e.pool, err = pgxpool.NewWithConfig(context.Background(), settings)
+	return e, err
+}
+
+// Run implements engine.Engine. It waits for a database that is down, and
+// fails if the database is unsafe or is not this repository's.
+func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
+	defer e.pool.Close()
+	for attempt := 0; ; attempt++ {
+		err := e.prepare(ctx)
+		if err == nil {
+			e.keepLeases(ctx, lead)
+			return nil
+		} else if errors.Is(err, errWrongDatabase) || hasCode(err, codeUnsafe) {
+			return err
+		}
+		if attempt%40 == 0 {
+			e.Log.Warn("waiting for PostgreSQL; check postgres.url in the config", "error", err)
+		}
+		if !clock.Sleep(ctx, renewEvery) {
+			return nil
+		}
+	}
+}
+
+// standbys returns how many standbys must have a commit, so that a majority of
+// the configured replicas does.
+func (e *Engine) standbys() int { return e.Config.Replicas / 2 }
+
+// connect makes a connection outside the pool, for work that must not queue behind reads.
+func (e *Engine) connect(ctx context.Context, job string, notice pgconn.NoticeHandler) (*pgx.Conn, error) {
+	settings := e.pool.Config().ConnConfig
+	settings.RuntimeParams["application_name"] = "tidemark " + job
+	settings.OnNotice = notice
+	return pgx.ConnectConfig(ctx, settings)
+}
+
+func hangUp(conn *pgx.Conn) {
+	if conn != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = conn.Close(ctx) // the socket is closed in any case
+	}
+}
+
+// Leader implements engine.Engine.
+func (e *Engine) Leader(id ids.Shard) string { return e.roster.Load().leaders[id] }
+
+// Nodes implements engine.Engine.
+func (e *Engine) Nodes() []string { return e.roster.Load().nodes }
+
+// Shards implements engine.Engine.
+func (e *Engine) Shards() int { return len(e.roster.Load().leaders) }
+
+// Trouble implements engine.Engine. The database's replicas are out of its sight.
+func (e *Engine) Trouble(ids.Shard) error { return nil }
+
+// Rejoined returns nil while the node renews its leases.
+func (e *Engine) Rejoined() error {
+	if time.Since(e.roster.Load().read) > leaseTerm {
+		return fmt.Errorf("this node has not reached PostgreSQL for over %v", leaseTerm)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package postgres
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// A node loses its shards when the database has not heard from it for a term.
+	leaseTerm  = 1500 * time.Millisecond
+	renewEvery = 200 * time.Millisecond
+)
+
+// A roster is who had which lease at one moment. It is never changed.
+type roster struct {
+	read    time.Time
+	nodes   []string
+	leaders map[ids.Shard]string
+}
+
+// A tenure is one call of the lead function.
+type tenure struct {
+	resign context.CancelFunc
+	ended  chan struct{}
+}
+
+// keepLeases leads the shards whose leases this node has, until ctx ends.
+func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
+	var conn *pgx.Conn
+	tenures := map[ids.Shard]tenure{}
+	for going, failing := true, false; going; going = clock.Sleep(ctx, renewEvery) {
+		var err error
+		if conn, err = e.renew(ctx, conn); err != nil && !failing && ctx.Err() == nil {
+			e.Log.Warn("cannot renew the leases", "error", err)
+		}
+		failing = err != nil
+		leaders := e.roster.Load().leaders
+		for id, t := range tenures {
+			if leaders[id] != e.Config.URL || e.Rejoined() != nil {
+				t.resign()
+			}
+			select {
+			case <-t.ended:
+				delete(tenures, id)
+			default:
+			}
+		}
+		for id, url := range leaders {
+			if _, has := tenures[id]; url == e.Config.URL && !has && !failing {
+				tenures[id] = e.takeUp(ctx, id, lead)
+			}
+		}
+	}
+	for _, t := range tenures {
+		<-t.ended
+	}
+	e.leave(conn)
+}
+
+func (e *Engine) takeUp(ctx context.Context, id ids.Shard, lead engine.Lead) tenure {
+	ctx, resign := context.WithCancel(ctx)
+	t := tenure{resign, make(chan struct{})}
+	go func() {
+		defer close(t.ended)
+		defer resign()
+		s := e.openShard(ctx, id)
+		defer s.close()
+		lead(ctx, id, s)
+	}()
+	return t
+}
+
+// renew returns the connection to use next time, which is nil after an error.
+func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err error) {
+	// An exchange that is cut short would take with it the connection that leave needs.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*leaseTerm)
+	defer cancel()
+	if conn == nil {
+		if conn, err = e.connect(ctx, "leases", nil); err != nil {
+			return nil, err
+		}
+	}
+	r := &roster{leaders: map[ids.Shard]string{}}
+	var b pgx.Batch
+	b.Queue(`SELECT tidemark.renew($1, $2)`, e.Config.URL, leaseTerm)
+	b.Queue(`SELECT url, array(SELECT shard FROM tidemark.leases l WHERE l.url = n.url) FROM tidemark.nodes n ORDER BY url`).
+		Query(func(rows pgx.Rows) error {
+			var url string
+			var shards []int32
+			_, err := pgx.ForEachRow(rows, []any{&url, &shards}, func() error {
+				r.nodes = append(r.nodes, url)
+				for _, id := range shards {
+					r.leaders[ids.Shard(id)] = url
+				}
+				return nil
+			})
+			return err
+		})
+	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
+		hangUp(conn)
+		return nil, err
+	}
+	r.read = time.Now()
+	e.roster.Store(r)
+	return conn, nil
+}
+
+// leave gives up the leases, so that the others need not wait for them to run out.
+func (e *Engine) leave(conn *pgx.Conn) {
+	if conn == nil {
+		return
+	}
+	defer hangUp(conn)
+	ctx, cancel := context.WithTimeout(context.Background(), leaseTerm)
+	defer cancel()
+	var b pgx.Batch
+	b.Queue(`SELECT pg_advisory_xact_lock(hashtext('tidemark.renew'))`)
+	b.Queue(`DELETE FROM tidemark.nodes WHERE url = $1`, e.Config.URL)
+	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
+		e.Log.Warn("the leases are left to run out", "error", err)
+	}
+}

@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+//go:embed schema.sql
+var schema string
+
+// Most dead rows are in a few narrow ranges of keys, so vacuum must not wait
+// for them to be a share of the whole table.
+const createRows = `CREATE TABLE %s (key bytea PRIMARY KEY, value bytea NOT NULL) WITH (
+	autovacuum_vacuum_scale_factor = 0.02, autovacuum_vacuum_threshold = 100000,
+	autovacuum_vacuum_cost_delay = 0.5, autovacuum_analyze_scale_factor = 1)`
+
+func rowsTable(id ids.Shard) string { return fmt.Sprint("tidemark.rows_", id) }
+
+var errWrongDatabase = errors.New("wrong database")
+
+// prepare makes the schema and the shards that are configured and missing.
+func (e *Engine) prepare(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*patience)
+	defer cancel()
+	return pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error {
+		// While we hold this lock no other node can make a shard, and so none can found one.
+		if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tidemark.prepare'));`+schema); err != nil {
+			return err
+		}
+		var owner ids.Repository
+		var shards int
+		var b pgx.Batch
+		b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())
+		b.Queue(`INSERT INTO tidemark.repository (name) VALUES ($1) ON CONFLICT DO NOTHING`, e.Repository)
+		b.Queue(`SELECT name, (SELECT count(*) FROM tidemark.shards) FROM tidemark.repository`).
+			QueryRow(func(row pgx.Row) error { return row.Scan(&owner, &shards) })
+		if err := tx.SendBatch(ctx, &b).Close(); err != nil {
+			return err
+		}
+		if owner != e.Repository {
+			return fmt.Errorf("%w: it belongs to repository %s, and the bucket to %s; use a database and a bucket that belong together",
+				errWrongDatabase, owner, e.Repository)
+		}
+		for id := shards; id < e.Config.Shards; id++ {
+			if err := e.createShard(ctx, tx, ids.Shard(id)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (e *Engine) createShard(ctx context.Context, tx pgx.Tx, id ids.Shard) error {
+	if founded, err := e.Founded(ctx, id); err != nil {
+		return fmt.Errorf("asking the store about shard %d: %w", id, err)
+	} else if founded {
+		return fmt.Errorf("%w: shard %d has served before, and this database has nothing of it; name the database that has", errWrongDatabase, id)
+	}
+	_, err := tx.Exec(ctx, fmt.Sprintf(createRows+`; INSERT INTO tidemark.shards (id) VALUES (%d)`, rowsTable(id), id))
+	return err
+}

@@ -1,0 +1,92 @@
+-- Every node runs this when it starts. A shard's rows are in a table of their
+-- own, rows_N, so that shards share no index page and are vacuumed side by side.
+CREATE SCHEMA IF NOT EXISTS tidemark;
+
+CREATE TABLE IF NOT EXISTS tidemark.repository (
+    only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+    name     text NOT NULL
+);
+
+-- The guards. Each row is rewritten by every commit, so it has a page to itself.
+CREATE TABLE IF NOT EXISTS tidemark.shards (
+    id    integer PRIMARY KEY,
+    epoch bigint NOT NULL DEFAULT 0,
+    seq   bigint NOT NULL DEFAULT 0
+) WITH (fillfactor = 10);
+
+-- Leases only say who should try (I1), so a crash or a failover may lose them.
+CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.nodes (
+    url  text PRIMARY KEY,
+    seen timestamptz NOT NULL
+);
+CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.leases (
+    shard integer PRIMARY KEY,
+    url   text NOT NULL REFERENCES tidemark.nodes ON DELETE CASCADE
+);
+
+-- Fails if a commit that is acknowledged now could be lost (P1). Every commit
+-- asks, because a reload can change these settings under a running node.
+CREATE OR REPLACE FUNCTION tidemark.require_durable(standbys integer) RETURNS void AS $$
+DECLARE
+    names text := current_setting('synchronous_standby_names');
+    waits integer := CASE WHEN names = '' THEN 0 ELSE
+        coalesce(substring(lower(names) FROM '^\s*(?:any|first)?\s*([0-9]+)\s*\(')::integer, 1) END;
+    wrong text := CASE
+        WHEN current_setting('fsync') <> 'on' THEN 'set fsync = on'
+        WHEN current_setting('full_page_writes') <> 'on' THEN 'set full_page_writes = on'
+        WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN 'set synchronous_commit = on'
+        WHEN waits < standbys THEN format(
+            'make synchronous_standby_names wait for %s or more, or set replicas = 1 if the storage itself is replicated', standbys)
+        END;
+BEGIN
+    IF wrong IS NOT NULL THEN
+        RAISE 'PostgreSQL could lose acknowledged writes; %', wrong USING ERRCODE = 'TM001';
+    END IF;
+END $$ LANGUAGE plpgsql;
+
+-- Takes a new epoch. An earlier arbiter that froze in the middle of a commit
+-- would keep the guard's row locked, so its connection is ended first.
+CREATE OR REPLACE FUNCTION tidemark.begin_epoch(shard integer, standbys integer) RETURNS bigint AS $$
+    SELECT tidemark.require_durable(standbys);
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND usename = current_user AND pid <> pg_backend_pid()
+        AND application_name = current_setting('application_name');
+    UPDATE tidemark.shards SET epoch = epoch + 1, seq = 0 WHERE id = shard RETURNING epoch;
+$$ LANGUAGE sql;
+
+-- Counts commits, or aborts their transaction if the guard does not match (I1).
+CREATE OR REPLACE FUNCTION tidemark.advance(shard integer, at_epoch bigint, at_seq bigint, commits integer, standbys integer)
+RETURNS void AS $$
+BEGIN
+    PERFORM tidemark.require_durable(standbys);
+    UPDATE tidemark.shards SET seq = seq + commits WHERE id = shard AND epoch = at_epoch AND seq = at_seq;
+    IF NOT FOUND THEN
+        RAISE 'stale guard' USING ERRCODE = 'TM002';
+    END IF;
+END $$ LANGUAGE plpgsql;
+
+-- Renews a node's leases, and does whatever else is due: silent nodes lose
+-- theirs, and shards go to the nodes that have fewest.
+CREATE OR REPLACE FUNCTION tidemark.renew(me text, term interval) RETURNS void AS $$
+DECLARE
+    idlest record;
+    spare  integer;
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtext('tidemark.renew'));
+    -- If the caller was silent too, it may be the database that stood still.
+    IF EXISTS (SELECT FROM tidemark.nodes WHERE url = me AND seen > now() - term / 2) THEN
+        DELETE FROM tidemark.nodes WHERE url <> me AND seen NOT BETWEEN now() - term AND now() + term;
+    END IF;
+    INSERT INTO tidemark.nodes VALUES (me, now()) ON CONFLICT (url) DO UPDATE SET seen = now();
+    LOOP
+        SELECT url, count(shard) AS leads INTO idlest
+            FROM tidemark.nodes LEFT JOIN tidemark.leases USING (url) GROUP BY url ORDER BY 2, 1 LIMIT 1;
+        SELECT min(id) INTO spare FROM tidemark.shards WHERE id NOT IN (SELECT shard FROM tidemark.leases);
+        IF spare IS NULL THEN
+            SELECT max(shard) INTO spare FROM tidemark.leases
+                GROUP BY url HAVING count(*) >= idlest.leads + 2 ORDER BY count(*) DESC LIMIT 1;
+        END IF;
+        EXIT WHEN spare IS NULL;
+        INSERT INTO tidemark.leases VALUES (spare, idlest.url) ON CONFLICT (shard) DO UPDATE SET url = idlest.url;
+    END LOOP;
+END $$ LANGUAGE plpgsql;

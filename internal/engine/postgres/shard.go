@@ -1,0 +1,128 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+var (
+	errNoEpoch    = errors.New("this node has no epoch on the shard")
+	errOtherEpoch = errors.New("the shard's rows are from another epoch than this node's")
+)
+
+// A shard is an engine.Shard.
+//
+// PostgreSQL may show a transaction that no standby has: after a restart, or
+// when its wait for them was cancelled. A failover can still undo that one, and
+// a DELETE cannot be undone (I6). So every read fetches the guard along with
+// the rows, and counts only once this node's own commits have been
+// acknowledged that far.
+type shard struct {
+	*Engine
+	id      ids.Shard
+	life    context.Context
+	end     context.CancelFunc
+	writers sync.WaitGroup
+	page    string // the statement that reads rows
+
+	mu     sync.RWMutex
+	writer *writer // nil without an epoch
+	// acknowledged is the guard that the database is known to have made durable.
+	// The cache has the rows as they were then.
+	acknowledged engine.Guard
+	cache        *cache
+	moved        chan struct{} // closed when the fields above change
+}
+
+func (e *Engine) openShard(ctx context.Context, id ids.Shard) *shard {
+	s := &shard{Engine: e, id: id, page: fmt.Sprintf(selectPage, rowsTable(id), id), moved: make(chan struct{})}
+	s.life, s.end = context.WithCancel(ctx)
+	return s
+}
+
+func (s *shard) close() {
+	s.end()
+	s.writers.Wait()
+}
+
+// Begin implements engine.Shard. Each epoch has a connection of its own, so
+// that a commit whose outcome is unknown is the last of its epoch.
+func (s *shard) Begin(ctx context.Context) (uint64, error) {
+	w, err := s.newWriter(ctx)
+	if err != nil {
+		return 0, err
+	}
+	s.pool.Reset() // the last epoch may have ended with the server that these connections lead to
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writer != nil {
+		s.writer.stop()
+	}
+	// The budget must hold even if this node comes to lead every shard.
+	s.writer, s.cache = w, newCache(s.Config.CacheMiB<<20/max(s.Config.Shards, s.Shards()))
+	s.acknowledged = engine.Guard{Epoch: w.epoch}
+	s.announce()
+	s.writers.Go(w.run)
+	return w.epoch, nil
+}
+
+// Commit implements engine.Shard.
+func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	c := &commit{guard: guard, done: make(chan error, 1)}
+	err := c.decode(batch)
+	if err == nil {
+		err = s.enqueue(c)
+	}
+	if err != nil {
+		c.done <- err
+	}
+	return func() error { return <-c.done }
+}
+
+func (s *shard) enqueue(c *commit) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writer == nil {
+		return errNoEpoch
+	} else if c.guard.Epoch != s.writer.epoch {
+		return engine.ErrStale
+	}
+	s.writer.queue = append(s.writer.queue, c)
+	select {
+	case s.writer.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (s *shard) announce() {
+	close(s.moved)
+	s.moved = make(chan struct{})
+}
+
+// await waits until the commits that a read has seen are acknowledged.
+func (s *shard) await(ctx context.Context, seen engine.Guard) error {
+	for {
+		s.mu.RLock()
+		at, moved, open := s.acknowledged, s.moved, s.writer != nil
+		s.mu.RUnlock()
+		switch {
+		case seen.Epoch != at.Epoch:
+			return errOtherEpoch
+		case seen.Seq <= at.Seq:
+			return nil
+		case !open:
+			return errNoEpoch
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

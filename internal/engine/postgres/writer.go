@@ -1,0 +1,194 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+// A transaction takes no more commits once it has this many writes.
+const maxWrites = 16384
+
+type write struct {
+	op         engine.Op
+	key, value string
+}
+
+type commit struct {
+	guard  engine.Guard
+	writes []write
+	done   chan error
+}
+
+func (c *commit) decode(batch *engine.Batch) error {
+	return batch.Each(func(op engine.Op, key, value []byte) error {
+		both := string(key) + string(value) // one allocation, which the cache keeps
+		c.writes = append(c.writes, write{op, both[:len(key)], both[len(key):]})
+		return nil
+	})
+}
+
+// A writer makes the commits of one epoch, in order. A connection runs one
+// transaction at a time, including the wait for the standbys. So the commits
+// that queue up during one go together in the next, in one round trip.
+type writer struct {
+	*shard
+	epoch uint64
+	conn  *pgx.Conn
+	ctx   context.Context
+	stop  context.CancelFunc
+
+	wake  chan struct{}
+	queue []*commit // guarded by shard.mu
+
+	// warning is what the server last warned of. When the wait for the standbys
+	// is cancelled, it reports success with nothing but a warning.
+	warning error
+}
+
+func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	w := &writer{shard: s, wake: make(chan struct{}, 1)}
+	w.conn, err = s.connect(ctx, fmt.Sprint("arbiter of shard ", s.id), func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		if n.SeverityUnlocalized == "WARNING" {
+			w.warning = fmt.Errorf("PostgreSQL warns: %s", n.Message)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.warning = nil // one at the login is not about a commit
+	var b pgx.Batch
+	b.Queue(`SELECT tidemark.begin_epoch($1, $2)`, int(s.id), s.standbys()).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&w.epoch) })
+	if err := w.transact(ctx, &b); err != nil {
+		hangUp(w.conn)
+		return nil, err
+	}
+	w.ctx, w.stop = context.WithCancel(s.life)
+	return w, nil
+}
+
+// transact runs the statements as one transaction, and returns nil only if it is durable.
+func (w *writer) transact(ctx context.Context, b *pgx.Batch) error {
+	if err := w.conn.SendBatch(ctx, b).Close(); hasCode(err, codeStale) {
+		return engine.ErrStale
+	} else if err != nil {
+		return err
+	}
+	return w.warning
+}
+
+func (w *writer) run() {
+	defer hangUp(w.conn)
+	defer w.retire()
+	for w.ctx.Err() == nil {
+		commits := w.take()
+		if len(commits) == 0 {
+			select {
+			case <-w.wake:
+			case <-w.ctx.Done():
+			}
+			continue
+		}
+		err := w.write(commits)
+		if err != nil && err != engine.ErrStale {
+			w.retire()
+		}
+		for _, c := range commits {
+			c.done <- err
+		}
+	}
+}
+
+// take returns the next commits, as long as each follows from the one before.
+func (w *writer) take() []*commit {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	n := 0
+	for writes := 0; n < len(w.queue) && writes < maxWrites && w.queue[n].guard.Seq == w.queue[0].guard.Seq+uint64(n); n++ {
+		writes += len(w.queue[n].writes)
+	}
+	taken := slices.Clone(w.queue[:n])
+	w.queue = slices.Delete(w.queue, 0, n)
+	return taken
+}
+
+// retire ends the epoch on this node.
+func (w *writer) retire() {
+	w.stop()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.queue {
+		c.done <- errNoEpoch
+	}
+	w.queue = nil
+	if w.shard.writer == w {
+		w.shard.writer, w.cache = nil, nil
+		w.announce()
+	}
+}
+
+func (w *writer) write(commits []*commit) error {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	guard := commits[0].guard
+	var b pgx.Batch
+	b.Queue(`SELECT tidemark.advance($1, $2, $3, $4, $5)`, int(w.id), guard.Epoch, guard.Seq, len(commits), w.standbys())
+	var points []write
+	for _, c := range commits {
+		for _, write := range c.writes {
+			if write.op != engine.DeleteRange {
+				points = append(points, write)
+				continue
+			}
+			w.queuePoints(&b, points)
+			points = nil
+			b.Queue(`DELETE FROM `+rowsTable(w.id)+` WHERE key >= $1 AND key < $2`, []byte(write.key), []byte(write.value))
+		}
+	}
+	w.queuePoints(&b, points)
+	if err := w.transact(ctx, &b); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.shard.writer == w {
+		for _, c := range commits {
+			w.cache.apply(c.writes)
+		}
+		w.acknowledged.Seq = guard.Seq + uint64(len(commits))
+		w.announce()
+	}
+	return nil
+}
+
+// queuePoints adds the last write to each key, in two statements at most. They
+// go in the order of their keys, so that neighbours share their pages.
+func (w *writer) queuePoints(b *pgx.Batch, points []write) {
+	slices.SortStableFunc(points, func(a, b write) int { return strings.Compare(a.key, b.key) })
+	var deleted, keys, values [][]byte
+	for i, p := range points {
+		switch {
+		case i+1 < len(points) && points[i+1].key == p.key:
+		case p.op == engine.Delete:
+			deleted = append(deleted, []byte(p.key))
+		default:
+			keys, values = append(keys, []byte(p.key)), append(values, []byte(p.value))
+		}
+	}
+	if len(deleted) > 0 {
+		b.Queue(`DELETE FROM `+rowsTable(w.id)+` WHERE key = ANY ($1)`, deleted)
+	}
+	if len(keys) > 0 {
+		b.Queue(`INSERT INTO `+rowsTable(w.id)+` SELECT * FROM unnest($1::bytea[], $2::bytea[])
+			ON CONFLICT (key) DO UPDATE SET value = excluded.value`, keys, values)
+	}
+}

@@ -1,0 +1,83 @@
+package localpg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+// create makes a data directory under another name first, so that a start
+// which is cut short leaves nothing that looks whole.
+func create(ctx context.Context, s config.LocalPostgres, bin, data string) error {
+	draft, fill := data+".new", initPrimary
+	if s.Primary != "" {
+		fill = copyPrimary
+	}
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	if err := fill(ctx, s, bin, draft); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, data); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(data))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func initPrimary(ctx context.Context, s config.LocalPostgres, bin, data string) error {
+	secret := data + ".password"
+	if err := os.WriteFile(secret, []byte(s.Password), 0o600); err != nil {
+		return err
+	}
+	defer os.Remove(secret)
+	return run(ctx, filepath.Join(bin, "initdb"), "--pgdata", data, "--username", role, "--pwfile", secret,
+		"--auth", "scram-sha-256", "--data-checksums", "--no-locale", "--encoding", "UTF8", "--no-instructions")
+}
+
+func copyPrimary(ctx context.Context, s config.LocalPostgres, bin, data string) error {
+	for makeSlot(ctx, s) != nil { // the primary starts at the same time
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	host, port, _ := net.SplitHostPort(s.Primary)
+	if err := run(ctx, filepath.Join(bin, "pg_basebackup"), "--pgdata", data, "--host", host, "--port", port,
+		"--slot", s.Name, "--checkpoint", "fast", "--no-password"); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(data, "standby.signal"), nil, 0o600)
+}
+
+// makeSlot has the primary keep its log for as long as this standby needs it.
+func makeSlot(ctx context.Context, s config.LocalPostgres) error {
+	conn, err := pgx.Connect(ctx, URL(s.Primary, s.Password))
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, `SELECT pg_create_physical_replication_slot($1::text, true)
+		WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1::text)`, s.Name)
+	return err
+}
+
+func run(ctx context.Context, program string, args ...string) error {
+	if output, err := exec.CommandContext(ctx, program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", program, err, output)
+	}
+	return nil
+}
