@@ -4,12 +4,16 @@ import "github.com/tidemark/tidemark/internal/ids"
 
 // admit refuses a holder that was never issued, or is fenced (I9).
 func (tx *Tx) admit(holder ids.Holder) error {
+	if tx.State.admitted.has(holder) {
+		return nil
+	}
 	if !tx.Issued(holder) {
 		return UnknownHolder
 	}
 	if tx.has(in(tableFenced).holder(holder.Number)) {
 		return HolderFenced
 	}
+	tx.State.admitted.add(holder, tx.err)
 	return nil
 }
 
@@ -33,7 +37,8 @@ func (tx *Tx) Pin(req Pin) (Hold, error) {
 		if err != nil {
 			return record{}, err
 		}
-		return tx.holdSealed(req.Request, snapshot.Head)
+		// A snapshot keeps its head, which was sealed when it was published.
+		return tx.hold(req.Request, snapshot.Head, snapshot.ID.Serial), nil
 	})
 	return tx.holdOf(req.Token, rec, err)
 }
@@ -42,12 +47,12 @@ func (tx *Tx) holdSealed(req Request, id ids.Layer) (record, error) {
 	if _, err := tx.sealed(id); err != nil {
 		return record{}, err
 	}
-	return tx.hold(req, id), nil
+	return tx.hold(req, id, 0), nil
 }
 
-func (tx *Tx) hold(req Request, layer ids.Layer) record {
+func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
 	id := ids.Hold{Shard: tx.shard, Holder: req.Holder.Number, Serial: tx.newSerial()}
-	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token})
+	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token, snapshot: snapshot})
 	tx.mark(heldKey(layer.Serial, id.Serial))
 	tx.State.Counts.Holds++
 	return record{outcome: held, serial: id.Serial, holder: id.Holder, layer: layer.Serial}
@@ -82,7 +87,10 @@ func (tx *Tx) release(id ids.Hold) {
 	tx.remove(heldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
 	tx.retire(h.Token)
-	tx.dropped(h.Layer.Serial)
+	// Most holds end while their snapshot lives. Its deletion will propose the layer.
+	if h.snapshot == 0 || !tx.lives(record{outcome: published, serial: h.snapshot}) {
+		tx.dropped(h.Layer.Serial)
+	}
 }
 
 // An Add asks to stack open layers on Parent, or to start a chain if it is zero.
@@ -135,7 +143,7 @@ func (tx *Tx) stack(req Add, top Layer) record {
 	for _, spec := range req.Specs {
 		top = tx.addChild(top, Layer{State: Open, Spec: spec})
 	}
-	return tx.hold(req.Request, top.ID)
+	return tx.hold(req.Request, top.ID, 0)
 }
 
 // addChild stores l under a parent, which is a layer, a link or zero.

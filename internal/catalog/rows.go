@@ -142,11 +142,14 @@ type Hold struct {
 	Layer    ids.Layer
 	Token    ids.Token
 	Released bool
+
+	snapshot uint64 // that it was pinned by, if any
 }
 
 func (h *Hold) fields(c *codec) {
 	h.Layer.Shard = h.ID.Shard
-	number(c, &h.Layer.Serial)
+	older(c, h.ID.Serial, &h.Layer.Serial)
+	older(c, h.ID.Serial, &h.snapshot)
 	c.fixed(h.Token[:])
 }
 

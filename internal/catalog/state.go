@@ -28,7 +28,9 @@ type State struct {
 	expiredTo   ids.Token // records below this were dropped, unless their thing lived
 	forgottenTo uint64    // no tombstone is due before this horizon
 
-	pace pace // not stored
+	// These are not stored.
+	pace     pace
+	admitted *admitted
 }
 
 // A Pass is the checkpoint of a walk over all of a shard's layers.
@@ -79,7 +81,7 @@ func Load(rows engine.Reader, now int64) (State, error) {
 		return State{}, v.err
 	}
 	s.version = formatVersion
-	s.pace = pace{firstHorizon: s.Horizon}
+	s.pace, s.admitted = pace{firstHorizon: s.Horizon}, &admitted{}
 
 	// The counter alone keeps serials unique. Starting above the clock too
 	// keeps object keys unique even after an operator accepts a loss of

@@ -19,6 +19,12 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	if f.err != nil {
 		return nil, f.err
 	}
+	// A read from disk would hold up the whole order, so it is made here first.
+	if view := s.Arbiter.Committed(); pin.Snapshot.Serial != 0 {
+		_, _ = view.Snapshot(pin.Snapshot)
+	} else {
+		_, _ = view.Layer(pin.Layer)
+	}
 	return s.pin(ctx, req.Holder, req.Presign, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
 

@@ -38,6 +38,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	if f.err != nil {
 		return nil, f.err
 	}
+	_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
 	var last uint64
 	for range raceAttempts {
 		cleared := last
