@@ -66,7 +66,15 @@ const (
 	longBody  = 13
 )
 
-func (l Layer) String() string    { return format('l', l.Shard, be.AppendUint64(nil, l.Serial)) }
+func (l Layer) String() string { return string(l.Append(make([]byte, 0, longest))) }
+
+// Append appends String to b.
+func (l Layer) Append(b []byte) []byte {
+	var body [shortBody]byte
+	be.PutUint64(body[:], l.Serial)
+	return appendID(b, 'l', l.Shard, body[:])
+}
+
 func (s Snapshot) String() string { return format('s', s.Shard, be.AppendUint64(nil, s.Serial)) }
 
 func (h Hold) String() string {
@@ -143,16 +151,26 @@ func Check(id string) (Shard, error) {
 	return shard, err
 }
 
+// check is crc32.Update, which would move body to the heap.
 func check(kind byte, shard Shard, body []byte) uint16 {
-	return uint16(crc32.Update(uint32(kind)<<16|uint32(shard), castagnoli, body))
+	crc := ^(uint32(kind)<<16 | uint32(shard))
+	for _, b := range body {
+		crc = castagnoli[byte(crc)^b] ^ crc>>8
+	}
+	return uint16(^crc)
 }
 
+// longest is the size of the longest ID.
+const longest = 30
+
 func format(kind byte, shard Shard, body []byte) string {
+	return string(appendID(make([]byte, 0, longest), kind, shard, body))
+}
+
+func appendID(b []byte, kind byte, shard Shard, body []byte) []byte {
 	var raw [longBody + 2]byte
-	var text [32]byte
-	out := append(strconv.AppendUint(append(text[:0], kind), uint64(shard), 10), '-')
-	checked := be.AppendUint16(append(raw[:0], body...), check(kind, shard, body))
-	return string(encoding.AppendEncode(out, checked))
+	b = append(strconv.AppendUint(append(b, kind), uint64(shard), 10), '-')
+	return encoding.AppendEncode(b, be.AppendUint16(append(raw[:0], body...), check(kind, shard, body)))
 }
 
 func parse(s string, kind byte, name string, size int) (Shard, [longBody + 2]byte, error) {

@@ -19,18 +19,28 @@ func (l Layer) Spread() int {
 }
 
 // ShardPrefix returns the start of the keys of one shard.
-func (r Repository) ShardPrefix(shard Shard) string {
-	return "layers/" + string(r) + "/" + strconv.Itoa(int(shard)) + "/"
+func (r Repository) ShardPrefix(shard Shard) string { return string(r.appendShard(nil, shard)) }
+
+func (r Repository) appendShard(b []byte, shard Shard) []byte {
+	b = append(append(append(b, "layers/"...), r...), '/')
+	return append(strconv.AppendUint(b, uint64(shard), 10), '/')
 }
 
 // Prefix returns the start of the keys of one shard and spread. Under it,
 // keys sort by serial.
 func (r Repository) Prefix(shard Shard, spread int) string {
-	return r.ShardPrefix(shard) + alphabet[spread:spread+1] + "/"
+	return string(r.AppendPrefix(nil, shard, spread))
+}
+
+// AppendPrefix appends Prefix to b.
+func (r Repository) AppendPrefix(b []byte, shard Shard, spread int) []byte {
+	return append(r.appendShard(b, shard), alphabet[spread], '/')
 }
 
 // Key returns the key of the layer's object.
-func (r Repository) Key(l Layer) string { return r.Prefix(l.Shard, l.Spread()) + l.String() }
+func (r Repository) Key(l Layer) string {
+	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.Spread())))
+}
 
 // ParseKey returns the layer of this repository that has exactly this key.
 func (r Repository) ParseKey(key string) (Layer, bool) {

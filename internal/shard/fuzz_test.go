@@ -18,8 +18,9 @@ import (
 )
 
 // fullStore has every object.
-type fullStore struct{ ids.Repository }
+type fullStore struct{}
 
+func (fullStore) Repository() ids.Repository                       { return "r" }
 func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (fullStore) RecordFounded(context.Context, ids.Shard) error   { return nil }
@@ -48,7 +49,7 @@ func must[T any](v T, err error) T {
 func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Clock: &stopped{}, TokenWindow: time.Hour})))
 	go loop.Run(ctx)
-	s := &Shard{Arbiter: loop, Store: fullStore{"r"}}
+	s := &Shard{Arbiter: loop, Store: fullStore{}}
 	must(0, s.do(ctx, func(tx *catalog.Tx) { tx.Found("secret", 1) }))
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}

@@ -25,26 +25,31 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	} else {
 		_, _ = view.Layer(pin.Layer)
 	}
-	return s.pin(ctx, req.Holder, req.Presign, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
+	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
 
-func (s *Shard) pin(ctx context.Context, holder string, sign bool, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
+func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
 	hold, err := decide(ctx, s, grant)
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.PinResponse{Hold: holdReply(hold, holder)}
+	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil
 	}
 	// The hold keeps the chain, and chains never change, so it is read outside
 	// the order. That fails only if the hold has just ended, as a retry will say.
 	view := s.Arbiter.Committed()
-	chain := sealedLayers(view.Chain(hold.Layer))
+	entries := view.Chain(hold.Layer)
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
-	if reply.Chain = s.layersReply(chain); sign {
+	if req.Packed && !req.Presign {
+		reply.PackedChain = s.packedReply(entries)
+		return reply, nil
+	}
+	chain := sealedLayers(entries)
+	if reply.Chain = s.layersReply(chain); req.Presign {
 		err = presign(reply.Chain, chain, catalog.Sealed, s.Store.PresignGet)
 	}
 	return reply, err

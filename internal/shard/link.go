@@ -74,7 +74,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.pin(ctx, "", false, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.PinForLink(pin) })
+	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.PinForLink(pin) })
 }
 
 // ReleaseLink ends the hold of another shard's link.

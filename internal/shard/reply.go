@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -13,7 +15,7 @@ func (s *Shard) layerReply(l catalog.Layer) *api.Layer {
 		Id:    l.ID.String(),
 		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:])},
 		State: api.LayerState(l.State),
-		Key:   s.Store.Key(l.ID),
+		Key:   s.Store.Repository().Key(l.ID),
 	}
 	if l.Parent.Serial != 0 {
 		reply.Parent = l.Parent.String()
@@ -27,6 +29,24 @@ func (s *Shard) layersReply(layers []catalog.Layer) []*api.Layer {
 		replies[i] = s.layerReply(l)
 	}
 	return replies
+}
+
+func (s *Shard) packedReply(chain []catalog.Entry) *api.PackedChain {
+	n := len(chain)
+	p := &api.PackedChain{
+		Repository: string(s.Store.Repository()), Sha256S: make([]byte, 0, n*sha256.Size),
+		Shards: make([]uint32, n), Serials: make([]int64, n), Kinds: make([]uint32, n), Sizes: make([]int64, n),
+	}
+	var last uint64
+	for i, e := range chain {
+		kind := slices.Index(p.KindNames, e.Spec.Kind)
+		if kind < 0 {
+			kind, p.KindNames = len(p.KindNames), append(p.KindNames, e.Spec.Kind)
+		}
+		p.Shards[i], p.Serials[i], p.Kinds[i], p.Sizes[i] = uint32(e.ID.Shard), int64(e.ID.Serial-last), uint32(kind), e.Spec.Size
+		p.Sha256S, last = append(p.Sha256S, e.Spec.SHA256[:]...), e.ID.Serial
+	}
+	return p
 }
 
 // sealedLayers fills in what a chain's entries leave out.

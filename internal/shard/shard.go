@@ -16,7 +16,7 @@ import (
 
 // Store is the part of store.Layers that answering calls takes. It cannot delete.
 type Store interface {
-	Key(id ids.Layer) string
+	Repository() ids.Repository
 	PresignPut(layer catalog.Layer) (store.Transfer, error)
 	PresignGet(layer catalog.Layer) (store.Transfer, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)

@@ -62,7 +62,7 @@ func (b *bucket) put(l *layer, intact bool) {
 
 func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
 
-func (b *bucket) Key(ids.Layer) string                             { return "" }
+func (b *bucket) Repository() ids.Repository                       { return "sim" }
 func (b *bucket) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (b *bucket) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 

@@ -3,11 +3,26 @@ package trunk
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 )
 
+// Pin has the chain sent packed, and unpacks it unless the caller asked for that.
 func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
+	if req.GetPacked() || req.GetPresign() || req == nil {
+		return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
+	}
+	req = proto.CloneOf(req)
+	req.Packed = true
+	reply, err := c.Pin(ctx, req)
+	if packed := reply.GetPackedChain(); packed != nil {
+		reply.PackedChain = nil
+		if reply.Chain, err = unpack(packed); err != nil {
+			return nil, err
+		}
+	}
+	return reply, err
 }
 
 func (c *Client) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
