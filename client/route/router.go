@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
@@ -135,7 +135,7 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 // a small call (journal/sdk-retries.md).
 func defaultHTTP() *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DialContext:         socket.Dialer(3 * time.Second).DialContext,
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8 * laneWidth,

@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,12 @@ func init() {
 			c, err := config.Load(path)
 			if err != nil {
 				return err
+			}
+			// The rows are cached outside the heap, which is small and would be
+			// collected many times a second.
+			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetGCPercent(400)
+				debug.SetMemoryLimit(1 << 30)
 			}
 			return node.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		},

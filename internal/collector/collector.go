@@ -54,8 +54,9 @@ const (
 	// pollRest lets work gather into batches, and is the most that it waits
 	// to be noticed.
 	pollRest = 50 * time.Millisecond
-	// pageRest keeps a pass over all rows to a small share of one core.
-	pageRest = 8 * time.Millisecond
+	// pageRest keeps a pass over all rows to about 100,000 layers a second,
+	// which is a twentieth of a core.
+	pageRest = 16 * time.Millisecond
 	slowRest = time.Second
 	// sweepers is how many batches of DELETEs may be under way.
 	sweepers = 4

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -40,7 +41,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if c.Testing.ClockFile != "" {
 		n.clock.Follow(ctx, c.Testing.ClockFile)
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := socket.Listen(ctx, c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses that address, or change url or listen in the config", err)
 	}

@@ -1,10 +1,10 @@
 package server
 
 import (
-	"net"
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
@@ -30,7 +30,7 @@ func newPeerClient(self string) *peerClient {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	dial := (&net.Dialer{Timeout: time.Second}).DialContext
+	dial := socket.Dialer(time.Second).DialContext
 	return &peerClient{
 		self:    self,
 		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},

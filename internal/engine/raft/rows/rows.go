@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -100,20 +99,15 @@ func (r *Rows) openPebble(name string) (*pebble.DB, error) {
 		DisableWAL:                  true,
 		MemTableSize:                r.opts.MemTable,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                4096,
 		FlushDelayDeleteRange:       10 * time.Second,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = r.unreadable(info.Details) },
 			BackgroundError: r.backgroundError,
 		},
 	}
-	opts.TargetFileSizes[0] = 4 << 20
-	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
-	opts.Levels[0].IndexBlockSize = 32 << 10
+	tune(opts)
 	return pebble.Open(r.path(name), opts)
 }
 

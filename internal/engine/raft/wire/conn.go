@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/socket"
 )
 
 const protocol = "tidemark-raft"
@@ -62,7 +64,7 @@ func dial(ctx context.Context, url string, header http.Header, patience time.Dur
 	request.Header = header.Clone()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
-	address, dialer := request.URL.Host, &net.Dialer{Timeout: dialPatience}
+	address, dialer := request.URL.Host, socket.Dialer(dialPatience)
 	if request.URL.Port() == "" {
 		address += ":" + request.URL.Scheme
 	}
