@@ -104,10 +104,14 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 
 // What a layer is, fixed before its bytes are uploaded.
 type LayerSpec struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`     // "memory", "disk", or another name of the caller's
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored object
-	Sha256        string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored object, in hex
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`     // "memory", "disk", or another name of the caller's
+	Size   int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored object
+	Sha256 string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored object, in hex; with parts, of their SHA-256s end to end
+	// Set for a multipart upload, which a layer above 5 GiB needs: a power of two from 8 MiB
+	// to 4 GiB. All parts but the last have this size.
+	PartSize      int64    `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	PartSha256    []string `protobuf:"bytes,5,rep,name=part_sha256,json=partSha256,proto3" json:"part_sha256,omitempty"` // in hex, one for each part; in requests only
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +165,20 @@ func (x *LayerSpec) GetSha256() string {
 		return x.Sha256
 	}
 	return ""
+}
+
+func (x *LayerSpec) GetPartSize() int64 {
+	if x != nil {
+		return x.PartSize
+	}
+	return 0
+}
+
+func (x *LayerSpec) GetPartSha256() []string {
+	if x != nil {
+		return x.PartSha256
+	}
+	return nil
 }
 
 type Layer struct {
@@ -249,9 +267,13 @@ func (x *Layer) GetTransfer() *Transfer {
 
 // A presigned PUT (from AddLayers) or GET (from Pin), for callers with no store credentials.
 type Transfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Headers       map[string]string      `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Url     string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Headers map[string]string      `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For a layer in parts: PUT each of these, and then POST S3's CompleteMultipartUpload to
+	// `url`. Such a layer has no transfer once its object is there.
+	Parts         []*Transfer `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	Upload        string      `protobuf:"bytes,4,opt,name=upload,proto3" json:"upload,omitempty"` // if a retry gives another, the parts must be sent again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +320,20 @@ func (x *Transfer) GetHeaders() map[string]string {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *Transfer) GetParts() []*Transfer {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Transfer) GetUpload() string {
+	if x != nil {
+		return x.Upload
+	}
+	return ""
 }
 
 type Holder struct {
@@ -2699,21 +2735,26 @@ var File_repository_proto protoreflect.FileDescriptor
 
 const file_repository_proto_rawDesc = "" +
 	"\n" +
-	"\x10repository.proto\x12\vtidemark.v1\"K\n" +
+	"\x10repository.proto\x12\vtidemark.v1\"\x89\x01\n" +
 	"\tLayerSpec\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\tR\x06sha256\"\xcf\x01\n" +
+	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1b\n" +
+	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\x12\x1f\n" +
+	"\vpart_sha256\x18\x05 \x03(\tR\n" +
+	"partSha256\"\xcf\x01\n" +
 	"\x05Layer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
 	"\x04spec\x18\x03 \x01(\v2\x16.tidemark.v1.LayerSpecR\x04spec\x12-\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.tidemark.v1.LayerStateR\x05state\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x121\n" +
-	"\btransfer\x18\x06 \x01(\v2\x15.tidemark.v1.TransferR\btransfer\"\x96\x01\n" +
+	"\btransfer\x18\x06 \x01(\v2\x15.tidemark.v1.TransferR\btransfer\"\xdb\x01\n" +
 	"\bTransfer\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12<\n" +
-	"\aheaders\x18\x02 \x03(\v2\".tidemark.v1.Transfer.HeadersEntryR\aheaders\x1a:\n" +
+	"\aheaders\x18\x02 \x03(\v2\".tidemark.v1.Transfer.HeadersEntryR\aheaders\x12+\n" +
+	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x12\x16\n" +
+	"\x06upload\x18\x04 \x01(\tR\x06upload\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +
@@ -2986,64 +3027,65 @@ var file_repository_proto_depIdxs = []int32{
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
 	46, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
-	47, // 4: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	4,  // 5: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	5,  // 6: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 7: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	17, // 8: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	5,  // 9: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 10: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	5,  // 11: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 12: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	2,  // 13: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	48, // 14: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	6,  // 15: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	6,  // 16: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 17: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	49, // 18: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 19: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	36, // 20: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	7,  // 21: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	9,  // 22: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	11, // 23: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	13, // 24: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	15, // 25: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	18, // 26: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	20, // 27: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	22, // 28: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	24, // 29: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	26, // 30: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	28, // 31: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	30, // 32: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	32, // 33: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	34, // 34: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	37, // 35: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	39, // 36: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	41, // 37: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	43, // 38: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	8,  // 39: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	10, // 40: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	12, // 41: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	14, // 42: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	16, // 43: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	19, // 44: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	21, // 45: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	23, // 46: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	25, // 47: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	27, // 48: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	29, // 49: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	31, // 50: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	33, // 51: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	35, // 52: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	38, // 53: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	40, // 54: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	42, // 55: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	44, // 56: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	39, // [39:57] is the sub-list for method output_type
-	21, // [21:39] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
+	47, // 5: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	4,  // 6: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	5,  // 7: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 8: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	17, // 9: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	5,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 11: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	5,  // 12: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 13: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	2,  // 14: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	48, // 15: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	6,  // 16: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	6,  // 17: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 18: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	49, // 19: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 20: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	36, // 21: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	7,  // 22: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	9,  // 23: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	11, // 24: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	13, // 25: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	15, // 26: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	18, // 27: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	20, // 28: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	22, // 29: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	24, // 30: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	26, // 31: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	28, // 32: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	30, // 33: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	32, // 34: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	34, // 35: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	37, // 36: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	39, // 37: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	41, // 38: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	43, // 39: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	8,  // 40: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	10, // 41: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	12, // 42: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	14, // 43: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	16, // 44: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	19, // 45: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	21, // 46: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	23, // 47: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	25, // 48: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	27, // 49: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	29, // 50: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	31, // 51: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	33, // 52: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	35, // 53: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	38, // 54: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	40, // 55: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	42, // 56: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	44, // 57: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }

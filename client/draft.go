@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -94,7 +95,13 @@ func (d *Draft) Upload(ctx context.Context) error {
 }
 
 func (d *Draft) upload(ctx context.Context, i int) error {
-	if err := d.move(ctx, i, d.sign, upload(d.sources[i])); err != nil {
+	var err error
+	if d.sources[i].Spec.PartSize > 0 {
+		err = d.uploadParts(ctx, i)
+	} else {
+		err = d.move(ctx, i, d.sign, upload(d.sources[i]))
+	}
+	if err != nil {
 		return fmt.Errorf("uploading layer %s: %w", d.layers[i].Id, err)
 	}
 	d.mu.Lock()
@@ -104,7 +111,9 @@ func (d *Draft) upload(ctx context.Context, i int) error {
 }
 
 func (d *Draft) sign(ctx context.Context) (*api.Hold, []*api.Layer, error) {
-	resp, err := d.c.rpc.AddLayers(ctx, d.req)
+	req := proto.CloneOf(d.req)
+	req.Presign = true
+	resp, err := d.c.rpc.AddLayers(ctx, req)
 	return resp.GetHold(), resp.GetLayers(), err
 }
 

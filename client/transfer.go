@@ -1,13 +1,13 @@
 package client
 
 import (
+	"bufio"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/parts"
 )
 
 func defaultStoreHTTP() *http.Client {
@@ -101,7 +102,7 @@ func storeError(resp *http.Response) error {
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
 		status == http.StatusConflict, body.Code == "RequestTimeout", body.Code == "IncompleteBody":
 		return again{err}
-	case status == http.StatusForbidden, body.Code == "ExpiredToken":
+	case status == http.StatusForbidden, body.Code == "ExpiredToken", body.Code == "NoSuchUpload":
 		return resign{err}
 	case status == http.StatusNotFound && resp.Request.Method == http.MethodGet:
 		// Signing again tells a hold that a fence ended from a real loss.
@@ -119,20 +120,9 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 	if t == nil {
 		return nil // only open layers get a URL, so this one is sealed already
 	}
-	req, err := storeRequest(ctx, http.MethodPut, t)
+	resp, err := put(ctx, store, t, u.Data, 0, u.Spec.Size)
 	if err != nil {
 		return err
-	}
-	source := &watchedSource{data: u.Data}
-	if req.ContentLength = u.Spec.Size; u.Spec.Size > 0 {
-		req.Body = io.NopCloser(io.NewSectionReader(source, 0, u.Spec.Size))
-	}
-	resp, err := store.Do(req)
-	if err != nil {
-		if failure := source.failure.Load(); failure != nil {
-			return *failure
-		}
-		return again{withoutURL(err)}
 	}
 	defer resp.Body.Close()
 	// 412 means that an earlier try landed and its reply was lost. Sealing
@@ -144,10 +134,43 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 	return storeError(resp)
 }
 
+// put sends a range of data, and returns any reply, or a mover's error.
+func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) (*http.Response, error) {
+	req, err := storeRequest(ctx, http.MethodPut, t)
+	if err != nil {
+		return nil, err
+	}
+	source := &watchedSource{data: data}
+	if req.ContentLength = length; length > 0 {
+		req.Body = io.NopCloser(source.section(offset, length))
+	}
+	resp, err := store.Do(req)
+	if err != nil {
+		return nil, cmp.Or[error](source.failed(), again{withoutURL(err)})
+	}
+	return resp, nil
+}
+
 // A watchedSource tells a failing file, which no retry mends, from a failing network.
 type watchedSource struct {
 	data    io.ReaderAt
 	failure atomic.Pointer[error]
+}
+
+func (s *watchedSource) failed() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// section reads a large range in large steps, because a Source may pay for each read.
+func (s *watchedSource) section(offset, length int64) io.Reader {
+	section := io.NewSectionReader(s, offset, length)
+	if length <= 32<<10 {
+		return section
+	}
+	return bufio.NewReaderSize(section, int(min(length, readSize)))
 }
 
 func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {
@@ -166,13 +189,13 @@ func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {
 type download struct {
 	spec    *api.LayerSpec
 	to      io.Writer
-	sum     hash.Hash
+	sum     *parts.Hash
 	done    int64
 	failure error // of Write, which no retry mends
 }
 
 func newDownload(spec *api.LayerSpec, to io.Writer) *download {
-	return &download{spec: spec, to: to, sum: sha256.New()}
+	return &download{spec: spec, to: to, sum: parts.NewHash(spec.PartSize)}
 }
 
 func (d *download) Write(p []byte) (n int, err error) {
@@ -203,7 +226,8 @@ func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer)
 		// The limit lets one byte too many through, and keeps the buffer small.
 		_, err = io.Copy(d, io.LimitReader(resp.Body, d.spec.Size-d.done+1))
 	}
-	switch sum := hex.EncodeToString(d.sum.Sum(nil)); {
+	got := d.sum.Sum()
+	switch sum := hex.EncodeToString(got[:]); {
 	case d.failure != nil:
 		return d.failure
 	case err != nil && d.done < d.spec.Size:

@@ -86,7 +86,8 @@ func (j *job) build(ctx context.Context, inputs []layer.Input) error {
 	if err != nil {
 		return err
 	}
-	source, err := client.Scan(object.Kind, object)
+	source, err := client.Split(ctx, object.Kind, counted{object, j.progress.begin("hash", object.Size)}, object.Size)
+	source.Data = object
 	j.sources = append(j.sources, source)
 	return err
 }

@@ -38,7 +38,7 @@ func (tx *Tx) LoadFiller(req Request, parent ids.Layer, batch []Filler, answer L
 			if f.Back > 0 {
 				under = layers[i-f.Back]
 			}
-			layers[i] = tx.addChild(under, Layer{State: Sealed, Filler: true, Spec: Spec{FillerName, f.Size, f.SHA256}})
+			layers[i] = tx.addChild(under, Layer{State: Sealed, Filler: true, Spec: Spec{Kind: FillerName, Size: f.Size, SHA256: f.SHA256}})
 			if f.Publish {
 				tx.publishFiller(layers[i].ID)
 			}

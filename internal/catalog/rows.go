@@ -22,11 +22,22 @@ type Spec struct {
 	Kind   string
 	Size   int64
 	SHA256 [32]byte
+	// PartShift is 0, or the object is made of parts of 2^PartShift bytes, and
+	// SHA256 is over their checksums.
+	PartShift uint8
 }
+
+// PartSize returns 0 for an object in one piece.
+func (s Spec) PartSize() int64 { return 1 << s.PartShift &^ 1 }
 
 func (s *Spec) fields(c *codec) {
 	c.kind(&s.Kind)
-	number(c, &s.Size)
+	// The shift rides above the size, so that it costs other layers nothing.
+	const sizeBits = 42
+	packed := s.Size | int64(s.PartShift)<<sizeBits
+	if number(c, &packed); c.reading {
+		s.Size, s.PartShift = packed&(1<<sizeBits-1), uint8(packed>>sizeBits)
+	}
 	c.fixed(s.SHA256[:])
 }
 

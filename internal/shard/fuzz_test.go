@@ -20,7 +20,11 @@ import (
 // fullStore has every object.
 type fullStore struct{}
 
-func (fullStore) Repository() ids.Repository                       { return "r" }
+func (fullStore) Repository() ids.Repository { return "r" }
+func (fullStore) PresignParts(context.Context, catalog.Layer, [][32]byte) (store.Multipart, error) {
+	return store.Multipart{}, nil
+}
+
 func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (fullStore) RecordFounded(context.Context, ids.Shard) error   { return nil }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -44,13 +45,14 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
-	if req.Packed && !req.Presign {
+	// A packed chain has no room for the size of parts.
+	if req.Packed && !req.Presign && !slices.ContainsFunc(entries, func(e catalog.Entry) bool { return e.Spec.PartShift != 0 }) {
 		reply.PackedChain = s.packedReply(entries)
 		return reply, nil
 	}
 	chain := sealedLayers(entries)
 	if reply.Chain = s.layersReply(chain); req.Presign {
-		err = presign(reply.Chain, chain, catalog.Sealed, s.Store.PresignGet)
+		err = s.presignGets(reply.Chain, chain)
 	}
 	return reply, err
 }

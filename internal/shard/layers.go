@@ -27,7 +27,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	if added.Forwarded {
 		return s.Peers.AddForwarded(ctx, &api.AddForwardedRequest{Shard: uint32(added.To), Request: req})
 	}
-	return s.addedReply(req, added)
+	return s.addedReply(ctx, req, added)
 }
 
 func parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
@@ -37,15 +37,28 @@ func parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 		Specs:   f.specs(req.GetLayers()),
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
+	f.checkParts(req.GetLayers(), add.Specs)
 	return add, f.err
 }
 
-func (s *Shard) addedReply(req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
+func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
 	if req.Presign && !added.Hold.Released {
-		err = presign(reply.Layers, added.Layers, catalog.Open, s.Store.PresignPut)
+		for i, l := range added.Layers {
+			if l.State == catalog.Open && err == nil {
+				reply.Layers[i].Transfer, err = s.presignUpload(ctx, l, req.Layers[i])
+			}
+		}
 	}
 	return reply, err
+}
+
+func (s *Shard) presignUpload(ctx context.Context, l catalog.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
+	if l.Spec.PartShift != 0 {
+		return s.presignParts(ctx, l, declared)
+	}
+	put, err := s.Store.PresignPut(l)
+	return transferReply(put), err
 }
 
 // Seal verifies a layer and its open ancestors, and makes them pinnable.

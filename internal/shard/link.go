@@ -22,7 +22,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return s.addedReply(req.Request, added)
+	return s.addedReply(ctx, req.Request, added)
 }
 
 // linking decides a request that may need a link. Each time the decision

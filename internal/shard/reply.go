@@ -13,7 +13,7 @@ import (
 func (s *Shard) layerReply(l catalog.Layer) *api.Layer {
 	reply := &api.Layer{
 		Id:    l.ID.String(),
-		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:])},
+		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:]), PartSize: l.Spec.PartSize()},
 		State: api.LayerState(l.State),
 		Key:   s.Store.Repository().Key(l.ID),
 	}
@@ -60,19 +60,20 @@ func sealedLayers(chain []catalog.Entry) []catalog.Layer {
 	return layers
 }
 
-// presign adds a transfer to the reply for each layer in a state.
-func presign(replies []*api.Layer, layers []catalog.Layer, state catalog.LayerState, sign func(catalog.Layer) (store.Transfer, error)) error {
+// presignGets adds a transfer to the reply for each layer.
+func (s *Shard) presignGets(replies []*api.Layer, layers []catalog.Layer) error {
 	for i, l := range layers {
-		if l.State != state {
-			continue
-		}
-		transfer, err := sign(l)
+		get, err := s.Store.PresignGet(l)
 		if err != nil {
 			return err
 		}
-		replies[i].Transfer = &api.Transfer{Url: transfer.URL, Headers: transfer.Headers}
+		replies[i].Transfer = transferReply(get)
 	}
 	return nil
+}
+
+func transferReply(t store.Transfer) *api.Transfer {
+	return &api.Transfer{Url: t.URL, Headers: t.Headers}
 }
 
 func holdReply(h catalog.Hold, holder string) *api.Hold {

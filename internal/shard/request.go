@@ -101,8 +101,8 @@ func (f *form) specs(layers []*api.LayerSpec) []catalog.Spec {
 	specs := make([]catalog.Spec, len(layers))
 	for i, l := range layers {
 		specs[i] = catalog.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
-		if l.GetSize() < 0 || l.GetSize() > maxLayerSize {
-			f.reject("layers.size", "use 0 to %d bytes", int64(maxLayerSize))
+		if specs[i].PartShift = f.partShift(l); specs[i].PartShift != 0 {
+			f.seen = binary.AppendVarint(f.seen, -l.GetPartSize()) // negative, so that it cannot pass for a size
 		}
 		sum, err := hex.DecodeString(l.GetSha256())
 		if err != nil || len(sum) != sha256.Size {

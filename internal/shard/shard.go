@@ -18,6 +18,7 @@ import (
 type Store interface {
 	Repository() ids.Repository
 	PresignPut(layer catalog.Layer) (store.Transfer, error)
+	PresignParts(ctx context.Context, layer catalog.Layer, sums [][32]byte) (store.Multipart, error)
 	PresignGet(layer catalog.Layer) (store.Transfer, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
 	RecordFounded(ctx context.Context, shard ids.Shard) error

@@ -66,6 +66,10 @@ func (b *bucket) Repository() ids.Repository                       { return "sim
 func (b *bucket) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 func (b *bucket) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
 
+func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store.Multipart, error) {
+	return store.Multipart{}, nil
+}
+
 func (b *bucket) RecordFounded(context.Context, ids.Shard) error {
 	if b.w.sleep(b.w.pause()); b.fails() {
 		return errStore

@@ -44,6 +44,8 @@ type Bucket interface {
 	// Verify returns nil if the object is durably there with this size and
 	// checksum, and ErrMissing or ErrMismatch if it is certainly not.
 	Verify(ctx context.Context, key string, size int64, sha256 [32]byte) error
+	// VerifyParts is Verify with the checksum of package parts.
+	VerifyParts(ctx context.Context, key string, size, partSize int64, sum [32]byte) error
 
 	// Delete removes up to 1,000 objects. It returns an error for each key,
 	// nil only where the store said that this very key is gone.
@@ -52,12 +54,16 @@ type Bucket interface {
 	// List returns the next keys under a prefix after a key, in order.
 	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)
 
+	// Begin starts a multipart upload whose parts have SHA-256s.
+	Begin(ctx context.Context, key string) (Upload, error)
 	// Uploads lists the unfinished multipart uploads under a prefix.
 	Uploads(ctx context.Context, prefix string) ([]Upload, error)
 	Abort(ctx context.Context, upload Upload) error
 
 	// PresignPut allows one create-only upload of exactly these bytes.
-	// Neither it nor PresignGet uses the network.
+	// None of these three uses the network.
 	PresignPut(key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
+	// PresignParts allows exactly these parts, and a create-only completion.
+	PresignParts(upload Upload, size, partSize int64, sums [][32]byte, valid time.Duration) (Multipart, error)
 	PresignGet(key string, valid time.Duration) (Transfer, error)
 }

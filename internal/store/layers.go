@@ -45,7 +45,7 @@ func (l *Layers) Verify(ctx context.Context, layers []catalog.Layer) (catalog.Ve
 	answers := make([]error, len(layers))
 	together(len(layers), func(i int) {
 		id, spec := layers[i].ID, layers[i].Spec
-		answers[i] = l.bucket(id).Verify(ctx, l.Key(id), spec.Size, spec.SHA256)
+		answers[i] = l.bucket(id).VerifyParts(ctx, l.Key(id), spec.Size, spec.PartSize(), spec.SHA256)
 	})
 	verdicts := make(catalog.Verdicts, len(layers))
 	var unclear error

@@ -14,12 +14,14 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/parts"
 )
 
 const (
@@ -108,33 +110,42 @@ func (s *s3) confirmMissing(ctx context.Context) error {
 }
 
 func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
+	return s.VerifyParts(ctx, key, size, 0, sum)
+}
+
+func (s *s3) VerifyParts(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
 	info, err := s.core.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{Checksum: true})
-	stored, _ := base64.StdEncoding.DecodeString(info.ChecksumSHA256)
+	text, count, _ := strings.Cut(info.ChecksumSHA256, "-")
+	stored, bad := base64.StdEncoding.DecodeString(text)
+	wantCount := ""
+	if partSize > 0 {
+		wantCount = strconv.Itoa(parts.Count(size, partSize))
+	}
 	switch {
 	case code(err) == minio.NoSuchKey:
 		// The reply to a HEAD does not say whether the key or the bucket is missing.
-		return s.verifyBytes(ctx, key, size, sum)
+		return s.verifyBytes(ctx, key, size, partSize, sum)
 	case err != nil:
 	case info.Size != size:
 		err = ErrMismatch
-	case len(info.ChecksumSHA256) != base64.StdEncoding.EncodedLen(len(sum)) || len(stored) != len(sum):
-		// The store has no checksum, or only one of a multipart upload's parts.
-		return s.verifyBytes(ctx, key, size, sum)
+	case bad != nil || len(stored) != len(sum) || count != wantCount:
+		// The store has no checksum, or one over other parts.
+		return s.verifyBytes(ctx, key, size, partSize, sum)
 	case [32]byte(stored) != sum:
 		err = ErrMismatch
 	}
 	return s.failed("verify", key, err)
 }
 
-func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]byte) error {
+func (s *s3) verifyBytes(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
 	body, err := s.Open(ctx, key)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	hash := sha256.New()
+	hash := parts.NewHash(partSize)
 	n, err := io.Copy(hash, body)
-	if err == nil && (n != size || [32]byte(hash.Sum(nil)) != sum) {
+	if err == nil && (n != size || hash.Sum() != sum) {
 		err = ErrMismatch
 	}
 	return s.failed("verify", key, err)
@@ -214,25 +225,27 @@ func (s *s3) Abort(ctx context.Context, upload Upload) error {
 }
 
 func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
-	headers := map[string]string{
-		"Content-Length": strconv.FormatInt(size, 10),
-		"If-None-Match":  "*",
-		checksumHeader:   base64.StdEncoding.EncodeToString(sum[:]),
-	}
-	return s.presign(http.MethodPut, key, headers, valid)
+	headers := boundTo(size, sum)
+	headers["If-None-Match"] = "*"
+	return s.presign(http.MethodPut, key, nil, headers, valid)
+}
+
+// boundTo returns the headers that make a store refuse any other bytes.
+func boundTo(size int64, sum [32]byte) map[string]string {
+	return map[string]string{"Content-Length": strconv.FormatInt(size, 10), checksumHeader: base64.StdEncoding.EncodeToString(sum[:])}
 }
 
 func (s *s3) PresignGet(key string, valid time.Duration) (Transfer, error) {
-	return s.presign(http.MethodGet, key, nil, valid)
+	return s.presign(http.MethodGet, key, nil, nil, valid)
 }
 
 // presign covers the headers with the signature, so none can be dropped or changed.
-func (s *s3) presign(method, key string, headers map[string]string, valid time.Duration) (Transfer, error) {
+func (s *s3) presign(method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
 	signed := make(http.Header, len(headers))
 	for name, value := range headers {
 		signed.Set(name, value)
 	}
-	u, err := s.core.PresignHeader(context.Background(), method, s.bucket, key, valid, nil, signed)
+	u, err := s.core.PresignHeader(context.Background(), method, s.bucket, key, valid, query, signed)
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)
 	}

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -15,9 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -43,18 +39,7 @@ func scripted(t *testing.T, handler http.HandlerFunc) store.Bucket {
 }
 
 func TestS3OnTheLocalStore(t *testing.T) {
-	c := localtest.Bucket(t)
-	core, err := minio.NewCore(strings.TrimPrefix(c.URL, "http://"),
-		&minio.Options{Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Region: "us-east-1"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	storetest.Run(t, storetest.Subject{
-		Bucket: connect(t, c),
-		BeginUpload: func(ctx context.Context, key string) (string, error) {
-			return core.NewMultipartUpload(ctx, c.Bucket, key, minio.PutObjectOptions{})
-		},
-	})
+	storetest.Run(t, connect(t, localtest.Bucket(t)))
 }
 
 func TestCurlCanTransfer(t *testing.T) {

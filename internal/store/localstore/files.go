@@ -16,7 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sumAttribute holds an object's SHA-256. It is small enough to fit in the inode.
+// sumAttribute holds an object's SHA-256 or, for one made of parts, the SHA-256
+// of theirs and then their count in two bytes. It is small enough to fit in the inode.
 const sumAttribute = "user.sha256"
 
 // stagingDirs is how many directories new files are spread over. The kernel
@@ -101,32 +102,49 @@ func openFile(path string, flags int) (*os.File, error) {
 // put stores what body gives, if accept agrees with its size and checksum.
 // Unless it may replace an object, it fails with fs.ErrExist if there is one.
 func (f *files) put(key string, body io.Reader, replace bool, accept func(size int64, sum []byte) error) error {
-	serial := f.serial.Add(1)
-	staged := fmt.Sprint(f.staging, "/", serial%stagingDirs, "/", serial)
-	defer unix.Unlink(staged) // the next start removes whatever is left
-	if err := f.stage(staged, body, accept); err != nil {
+	return f.store(key, replace, func(file *os.File) ([]byte, error) {
+		size, sum, err := fill(file, body)
+		if err != nil {
+			return nil, err
+		}
+		return sum, accept(size, sum)
+	})
+}
+
+// store is put for a function that writes the object and returns its checksum.
+func (f *files) store(key string, replace bool, write func(*os.File) ([]byte, error)) error {
+	file, err := f.create()
+	if err != nil {
 		return err
 	}
-	return f.publish(staged, key, replace)
+	defer unix.Unlink(file.Name()) // the next start removes whatever is left
+	err = f.stage(file, write)
+	file.Close()
+	if err != nil {
+		return err
+	}
+	return f.publish(file.Name(), key, replace)
+}
+
+// create returns a new file in a staging directory.
+func (f *files) create() (*os.File, error) {
+	serial := f.serial.Add(1)
+	return openFile(fmt.Sprint(f.staging, "/", serial%stagingDirs, "/", serial), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 }
 
 var buffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
 
-func (f *files) stage(path string, body io.Reader, accept func(int64, []byte) error) error {
-	file, err := openFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+func fill(file *os.File, body io.Reader) (size int64, sum []byte, err error) {
 	buffer := buffers.Get().(*[64 << 10]byte)
+	defer buffers.Put(buffer)
 	hash := sha256.New()
-	size, err := io.CopyBuffer(io.MultiWriter(file, hash), body, buffer[:])
-	buffers.Put(buffer)
+	size, err = io.CopyBuffer(io.MultiWriter(file, hash), body, buffer[:])
+	return size, hash.Sum(nil), err
+}
+
+func (f *files) stage(file *os.File, write func(*os.File) ([]byte, error)) error {
+	sum, err := write(file)
 	if err != nil {
-		return err
-	}
-	sum := hash.Sum(nil)
-	if err := accept(size, sum); err != nil {
 		return err
 	}
 	if err := unix.Fsetxattr(int(file.Fd()), sumAttribute, sum, 0); err != nil {
@@ -237,11 +255,12 @@ func (f *files) open(key string) (object, error) {
 }
 
 func readSum(file *os.File) []byte {
-	sum := make([]byte, sha256.Size)
-	if n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum); err != nil || n != len(sum) {
+	sum := make([]byte, sha256.Size+2)
+	n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum)
+	if err != nil || n != sha256.Size && n != len(sum) {
 		return nil
 	}
-	return sum
+	return sum[:n]
 }
 
 // remove succeeds if the key has no object afterwards.

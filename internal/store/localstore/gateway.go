@@ -2,12 +2,15 @@ package localstore
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -27,6 +30,8 @@ type gateway struct {
 	files  *files
 	posix  *posix.Posix
 	writes *semaphore.Weighted
+
+	uploads sync.Map // of *upload, by ID
 }
 
 var (
@@ -80,26 +85,13 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 		return out, s3err.GetAPIError(s3err.ErrSlowDown)
 	}
 	defer g.writes.Release(1)
-	body := in.Body
-	for kind, sum := range map[utils.HashType]*string{
-		utils.HashTypeCRC32: in.ChecksumCRC32, utils.HashTypeCRC32C: in.ChecksumCRC32C,
-		utils.HashTypeCRC64NVME: in.ChecksumCRC64NVME, utils.HashTypeSha1: in.ChecksumSHA1,
-	} {
-		if sum != nil {
-			if body, err = utils.NewHashReader(body, *sum, kind); err != nil {
-				return out, err
-			}
-		}
+	body, err := checked(in.Body, in.ChecksumCRC32, in.ChecksumCRC32C, in.ChecksumCRC64NVME, in.ChecksumSHA1)
+	if err != nil {
+		return out, err
 	}
 	err = g.files.put(*in.Key, body, in.IfNoneMatch == nil, func(size int64, sum []byte) error {
 		out = s3response.PutObjectOutput{ETag: *etag(sum), Size: &size, ChecksumSHA256: checksum(sum)}
-		if size != *in.ContentLength {
-			return s3err.GetAPIError(s3err.ErrContentLengthMismatch)
-		}
-		if in.ChecksumSHA256 != nil && *in.ChecksumSHA256 != *out.ChecksumSHA256 {
-			return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithmSha256)
-		}
-		return nil
+		return asDeclared(size, sum, *in.ContentLength, in.ChecksumSHA256)
 	})
 	if err == fs.ErrExist {
 		err = errExists
@@ -110,11 +102,40 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 	return out, nil
 }
 
+// checked makes a body fail at its end if it does not have the checksums that are set.
+func checked(body io.Reader, crc32, crc32c, crc64, sha1 *string) (_ io.Reader, err error) {
+	for kind, sum := range map[utils.HashType]*string{
+		utils.HashTypeCRC32: crc32, utils.HashTypeCRC32C: crc32c, utils.HashTypeCRC64NVME: crc64, utils.HashTypeSha1: sha1,
+	} {
+		if sum != nil {
+			if body, err = utils.NewHashReader(body, *sum, kind); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return body, nil
+}
+
+func asDeclared(size int64, sum []byte, wantSize int64, wantSum *string) error {
+	if size != wantSize {
+		return s3err.GetAPIError(s3err.ErrContentLengthMismatch)
+	}
+	if wantSum != nil && *wantSum != *checksum(sum) {
+		return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithmSha256)
+	}
+	return nil
+}
+
+// checksum writes what sumAttribute holds as S3 does.
 func checksum(sum []byte) *string {
 	if sum == nil {
 		return nil
 	}
-	return new(base64.StdEncoding.EncodeToString(sum))
+	text := base64.StdEncoding.EncodeToString(sum[:sha256.Size])
+	if count := sum[sha256.Size:]; len(count) > 0 {
+		text = fmt.Sprint(text, "-", binary.BigEndian.Uint16(count))
+	}
+	return &text
 }
 
 func (g *gateway) GetObject(_ context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
@@ -221,23 +242,4 @@ func (g *gateway) describer(string, bool) backend.GetObjFunc {
 			StorageClass: types.ObjectStorageClassStandard,
 		}, nil
 	}
-}
-
-// Multipart uploads can be begun, listed and aborted, which the reconciler's
-// work needs. They cannot be completed, because Tidemark never uploads that way.
-
-func (g *gateway) CreateMultipartUpload(ctx context.Context, in s3response.CreateMultipartUploadInput) (s3response.InitiateMultipartUploadResult, error) {
-	return g.posix.CreateMultipartUpload(ctx, in)
-}
-
-func (g *gateway) UploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
-	return g.posix.UploadPart(ctx, in)
-}
-
-func (g *gateway) ListMultipartUploads(ctx context.Context, in *s3.ListMultipartUploadsInput) (s3response.ListMultipartUploadsResult, error) {
-	return g.posix.ListMultipartUploads(ctx, in)
-}
-
-func (g *gateway) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipartUploadInput) error {
-	return g.posix.AbortMultipartUpload(ctx, in)
 }

@@ -4,7 +4,8 @@
 //
 // No reply to a PUT, HEAD or GET, a 412 included, vouches for anything that a
 // power cut could take. A DELETE is not synced: an object that a power cut
-// brings back is a stray, and the reconciler removes it again.
+// brings back is a stray, and the reconciler removes it again. Nor is a part of
+// a multipart upload: only the completion vouches, and a restart aborts the rest.
 package localstore
 
 import (

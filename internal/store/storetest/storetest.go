@@ -24,15 +24,8 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// A Subject is a bucket to test. It need not be empty.
-type Subject struct {
-	store.Bucket
-	// BeginUpload starts a multipart upload, which a Bucket has no call for.
-	BeginUpload func(ctx context.Context, key string) (id string, err error)
-}
-
-// Run checks all that store.Bucket promises.
-func Run(t *testing.T, s Subject) {
+// Run checks all that store.Bucket promises. The bucket need not be empty.
+func Run(t *testing.T, b store.Bucket) {
 	for name, check := range map[string]func(trial){
 		"Create":              trial.create,
 		"CreateRace":          trial.createRace,
@@ -44,11 +37,13 @@ func Run(t *testing.T, s Subject) {
 		"PresignedPutIsBound": trial.boundPut,
 		"PresignedURLExpires": trial.expiry,
 		"Uploads":             trial.uploads,
+		"Multipart":           trial.multipart,
+		"UnfinishedMultipart": trial.unfinishedMultipart,
 		"Cancelled":           trial.cancelled,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check(trial{T: t, Subject: s, ctx: t.Context(), prefix: "storetest/" + rand.Text() + "/"})
+			check(trial{T: t, Bucket: b, ctx: t.Context(), prefix: "storetest/" + rand.Text() + "/"})
 		})
 	}
 }
@@ -56,7 +51,7 @@ func Run(t *testing.T, s Subject) {
 // A trial is one check, with keys of its own.
 type trial struct {
 	*testing.T
-	Subject
+	store.Bucket
 	ctx    context.Context
 	prefix string
 }
@@ -211,6 +206,12 @@ func (t trial) churn() {
 // send makes a presigned request, and returns the reply's status and body.
 func (t trial) send(method string, transfer store.Transfer, body []byte) (int, []byte) {
 	t.Helper()
+	resp, reply := t.exchange(method, transfer, body)
+	return resp.StatusCode, reply
+}
+
+func (t trial) exchange(method string, transfer store.Transfer, body []byte) (*http.Response, []byte) {
+	t.Helper()
 	req, err := http.NewRequestWithContext(t.ctx, method, transfer.URL, bytes.NewReader(body))
 	t.want("request", err, nil)
 	for name, value := range transfer.Headers {
@@ -221,7 +222,7 @@ func (t trial) send(method string, transfer store.Transfer, body []byte) (int, [
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
 	t.want(method, err, nil)
-	return resp.StatusCode, reply
+	return resp, reply
 }
 
 func (t trial) presignPut(key string, data []byte, valid time.Duration) store.Transfer {
@@ -306,9 +307,9 @@ func (t trial) expiry() {
 func (t trial) uploads() {
 	var begun []store.Upload
 	for _, name := range []string{"in/a", "in/b", "out/c"} {
-		id, err := t.BeginUpload(t.ctx, t.prefix+name)
+		upload, err := t.Begin(t.ctx, t.prefix+name)
 		t.want("begin", err, nil)
-		begun = append(begun, store.Upload{Key: t.prefix + name, ID: id})
+		begun = append(begun, upload)
 	}
 	for i, upload := range begun[:2] {
 		if got, err := t.Uploads(t.ctx, t.prefix+"in/"); err != nil || !slices.Equal(got, begun[i:2]) {
@@ -343,6 +344,7 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 	}
 	_, errs["Open"] = b.Open(ctx, key)
 	_, _, errs["List"] = b.List(ctx, "storetest/", "")
+	_, errs["Begin"] = b.Begin(ctx, key)
 	_, errs["Uploads"] = b.Uploads(ctx, "storetest/")
 	for call, err := range errs {
 		if err == nil || errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrMismatch) {
