@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut generate system-packages clean help
+.PHONY: build demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -32,14 +32,24 @@ test: system-packages lint model ## Run the linters, the models, 5,000 simulated
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags powercut,hardship ./...
-	.tools/staticcheck -tags powercut,hardship ./...
+	go vet -tags powercut,hardship,seaweedfs,large ./...
+	.tools/staticcheck -tags powercut,hardship,seaweedfs,large ./...
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces
 	go test $(if $(V),-v) ./model
 
 power-cut: ## Cut the power under the local store, on loop devices (needs root and e2fsprogs)
 	go test -tags powercut -count=1 -v -run PowerCut ./internal/store/localstore
+
+seaweedfs: ## Run the store's conformance suite against SeaweedFS, which takes minutes to build
+	cd test/seaweedfs && go build -o ../../.tools/weed github.com/seaweedfs/seaweedfs/weed
+	go test -tags seaweedfs -count=1 -v -run SeaweedFS ./internal/store
+
+large-layer: ## Push, restore and squash 6 GiB in under 512 MiB of memory (needs 20 GiB in TMPDIR)
+	go test -tags large -count=1 -timeout 30m -v -run SixGiB ./test
+
+throughput: ## Measure push and restore beside plain S3 copies (needs 8 GiB in TMPDIR)
+	go test -tags large -count=1 -timeout 30m -v -run Throughput ./test
 
 FUZZTIME ?= 30s
 fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds

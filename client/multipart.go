@@ -78,10 +78,10 @@ func (d *Draft) uploadParts(ctx context.Context, i int) error {
 		all[n] = &part{source: d.sources[i], PartNumber: n + 1}
 	}
 	for round := 1; ; round++ {
-		group, moving := errgroup.WithContext(ctx)
+		group, sending := errgroup.WithContext(ctx)
 		group.SetLimit(parallelParts)
 		for _, p := range all {
-			group.Go(func() error { return d.move(moving, i, d.sign, p) })
+			group.Go(func() error { return d.move(sending, i, d.sign, p) })
 		}
 		if err := group.Wait(); err != nil {
 			return err
@@ -112,17 +112,12 @@ func (p *part) try(ctx context.Context, store *http.Client, t *api.Transfer) err
 		return nil
 	}
 	offset, length := parts.Range(spec.Size, spec.PartSize, p.PartNumber-1)
-	resp, err := put(ctx, store, t.Parts[p.PartNumber-1], p.source.Data, offset, length)
+	etag, err := put(ctx, store, t.Parts[p.PartNumber-1], p.source.Data, offset, length)
 	if err != nil {
 		return err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode/100 != 2 {
-		return storeError(resp)
-	}
-	_, _ = io.Copy(io.Discard, resp.Body)                       // so that the connection is reused
 	sum, _ := hex.DecodeString(spec.PartSha256[p.PartNumber-1]) // the node has checked it
-	p.upload, p.ETag, p.ChecksumSHA256 = t.Upload, resp.Header.Get("ETag"), base64.StdEncoding.EncodeToString(sum)
+	p.upload, p.ETag, p.ChecksumSHA256 = t.Upload, etag, base64.StdEncoding.EncodeToString(sum)
 	return nil
 }
 

@@ -34,6 +34,8 @@ type span struct {
 }
 
 func (s *span) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTime) // the next try keeps what has arrived
+	defer cancel()
 	end := s.offset + int64(len(s.rest)) - 1
 	resp, err := get(ctx, store, t, fmt.Sprintf("bytes=%d-%d", s.offset, end))
 	if err != nil {

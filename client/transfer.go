@@ -120,35 +120,51 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 	if t == nil {
 		return nil // only open layers get a URL, so this one is sealed already
 	}
-	resp, err := put(ctx, store, t, u.Data, 0, u.Spec.Size)
+	_, err := put(ctx, store, t, u.Data, 0, u.Spec.Size)
+	return err
+}
+
+// stallTime is how long a transfer may stand still before it is tried again.
+// A dead peer is noticed sooner; this is for a proxy that keeps a connection open.
+const stallTime = 2 * time.Minute
+
+// put sends a range of data. It returns the reply's ETag, or a mover's error.
+func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) (etag string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(stallTime, cancel)
+	defer stalled.Stop()
+	req, err := storeRequest(ctx, http.MethodPut, t)
 	if err != nil {
-		return err
+		return "", err
+	}
+	source := &watchedSource{data: data}
+	if req.ContentLength = length; length > 0 {
+		req.Body = io.NopCloser(moving{source.section(offset, length), stalled})
+	}
+	resp, err := store.Do(req)
+	if err != nil {
+		return "", cmp.Or[error](source.failed(), again{withoutURL(err)})
 	}
 	defer resp.Body.Close()
 	// 412 means that an earlier try landed and its reply was lost. Sealing
 	// verifies what is there.
 	if resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusPreconditionFailed {
 		_, _ = io.Copy(io.Discard, resp.Body) // so that the connection is reused
-		return nil
+		return resp.Header.Get("ETag"), nil
 	}
-	return storeError(resp)
+	return "", storeError(resp)
 }
 
-// put sends a range of data, and returns any reply, or a mover's error.
-func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) (*http.Response, error) {
-	req, err := storeRequest(ctx, http.MethodPut, t)
-	if err != nil {
-		return nil, err
-	}
-	source := &watchedSource{data: data}
-	if req.ContentLength = length; length > 0 {
-		req.Body = io.NopCloser(source.section(offset, length))
-	}
-	resp, err := store.Do(req)
-	if err != nil {
-		return nil, cmp.Or[error](source.failed(), again{withoutURL(err)})
-	}
-	return resp, nil
+// moving puts off a timer for as long as it is read.
+type moving struct {
+	from    io.Reader
+	stalled *time.Timer
+}
+
+func (m moving) Read(p []byte) (int, error) {
+	m.stalled.Reset(stallTime)
+	return m.from.Read(p)
 }
 
 // A watchedSource tells a failing file, which no retry mends, from a failing network.

@@ -167,7 +167,9 @@ func deepChains(w *world) {
 		w.wantFiles(upper, model)
 		w.check(w.sdk.DeleteSnapshot(w.ctx, upper))
 	}
-	flat := w.cli(0, "squash", last)
+	w.check(errors.Join(w.sdk.MoveName(w.ctx, "deep:latest", "", last), w.sdk.MoveName(w.ctx, "deep:v1", "", last)))
+	flat := w.cli(0, "squash", "deep:latest")
+	w.wantFiles("deep:v1", model)
 	w.cli(3, "snapshot", "get", last)
 	for _, s := range history {
 		w.check(w.sdk.DeleteSnapshot(w.ctx, s))

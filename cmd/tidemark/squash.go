@@ -20,7 +20,8 @@ func init() {
 		Use:   "squash [--onto ANCESTOR] SNAPSHOT",
 		Short: "Replace a snapshot by one with a shorter chain, and print its ID",
 		Long: `Squash merges a snapshot's layers into one, and publishes that with the same
-files, namespace and labels. Only then does it delete the old snapshot.
+files, namespace and labels. Only then does it move the old snapshot's names to
+the new one, and delete the old.
 
 With --onto, the ancestor's layers stay shared and only those above it are merged.
 The merged data waits in $TMPDIR until it is uploaded.`,
@@ -39,16 +40,29 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		}
 		squashed, err := squash(ctx, r, host, hold, onto)
 		if err = errors.Join(err, r.published(squashed), r.table.Flush()); err == nil && !keep {
-			if err = r.DeleteSnapshot(ctx, hold.Snapshot()); err != nil {
-				err = fmt.Errorf("the new snapshot is published, but deleting the old one failed: %w", err)
+			if err = replace(ctx, r, hold.Snapshot(), squashed.Id); err != nil {
+				err = fmt.Errorf("the new snapshot is published, but the old one may still be there: %w", err)
 			}
 		}
 		return errors.Join(err, hold.Release(ctx))
 	})
 	r.holdsWhileRunning(cmd)
 	cmd.Flags().StringVar(&onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
-	cmd.Flags().BoolVar(&keep, "keep", false, "do not delete the old snapshot")
+	cmd.Flags().BoolVar(&keep, "keep", false, "leave the old snapshot and its names as they are")
 	root.AddCommand(cmd)
+}
+
+// replace leaves alone a name that someone else has moved meanwhile.
+func replace(ctx context.Context, r *remote, old, squashed string) error {
+	for name, err := range r.Names(ctx, "", old) {
+		if err == nil {
+			err = r.MoveName(ctx, name.Name, old, squashed)
+		}
+		if err != nil && !errors.Is(err, api.NameMoved) {
+			return err
+		}
+	}
+	return r.DeleteSnapshot(ctx, old)
 }
 
 func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, onto string) (*api.Snapshot, error) {

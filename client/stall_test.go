@@ -1,0 +1,43 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A trickle reads a request's body for a long time, and then hangs.
+type trickle struct{ read int }
+
+func (t *trickle) RoundTrip(r *http.Request) (*http.Response, error) {
+	for r.Body != nil && r.Context().Err() == nil {
+		time.Sleep(stallTime / 2)
+		if _, err := io.CopyN(io.Discard, r.Body, 1); err != nil {
+			break
+		}
+		t.read++
+	}
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAStalledTransferIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &trickle{}
+		for _, m := range []mover{&span{make([]byte, 1), 0, 1}, upload{&api.LayerSpec{Size: 9}, strings.NewReader("slow link")}} {
+			err := m.try(t.Context(), &http.Client{Transport: store}, &api.Transfer{Url: "http://store"})
+			if _, ok := errors.AsType[again](err); !ok {
+				t.Errorf("%T: got %v", m, err)
+			}
+		}
+		if store.read != 9 {
+			t.Errorf("an upload that was moving was ended after %d bytes", store.read)
+		}
+	})
+}
