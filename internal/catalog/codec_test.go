@@ -12,7 +12,7 @@ import (
 func blankRows() []row {
 	return []row{
 		&Layer{ID: ids.Layer{Shard: 1, Serial: 100}}, &Snapshot{ID: ids.Snapshot{Serial: 100}},
-		&Hold{}, &Holder{}, &State{}, &record{}, &queued{}, &tombstones{}, &pointer{},
+		&Hold{}, &Holder{}, &State{}, &record{}, &queued{}, &tombstones{}, &pointer{}, &Name{}, &ticket{}, &Watched{},
 	}
 }
 
@@ -24,6 +24,8 @@ func FuzzRows(f *testing.F) {
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, keeps: 99, Spec: Spec{Kind: "disk", Size: 4096}},
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, isLink: true, above: "copies", skip: 3},
 		&Snapshot{Namespace: "default", Labels: []Label{{"a", "b"}}},
+		&Snapshot{Namespace: "default", late: 90_000, ticket: 7},
+		&record{outcome: renamed, shard: 1, serial: 2},
 		&record{outcome: held, serial: 1, holder: 2, layer: 3},
 		&tombstones{layers: []uint64{1, 2}},
 	) {
@@ -45,7 +47,7 @@ func FuzzRows(f *testing.F) {
 // FuzzReads plants one arbitrary row, and runs the reads that walk tables.
 func FuzzReads(f *testing.F) {
 	f.Add([]byte(layerKey(1)), encode(&Layer{ID: ids.Layer{Serial: 1}, State: Sealed, keeps: 1}))
-	for _, table := range "mlsHrhnktwxpdefg" {
+	for _, table := range "mlsHrhnktwxpdefgbWNST" {
 		f.Add([]byte{byte(table), 0, 0, 0, 0, 0, 0, 0, 1}, []byte{2})
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
@@ -64,6 +66,11 @@ func FuzzReads(f *testing.F) {
 		view().Layers(0, 10)
 		view().AuditPage(nil, 10)
 		view().Unsettled(ids.Token{}, 10)
+		view().Names(ids.Snapshot{}, "", "", 10)
+		view().Names(ids.Snapshot{Serial: 1}, "", "", 10)
+		view().Snapshots(Query{Limit: 10})
+		view().Snapshots(Query{Labels: []Label{{"a", "b"}}, Limit: 10})
+		view().AllWatched()
 		view().Holds(0, 0, 10)
 		view().Proposals(From(0), 10)
 		view().DyingLinks(From(0), 10)

@@ -51,6 +51,7 @@ type script struct {
 	snapshots map[string]ids.Snapshot
 	proposals []catalog.Proposal
 	doomed    []catalog.Doomed
+	steps
 }
 
 func (s *script) Wall() time.Time          { return s.wall }
@@ -61,6 +62,7 @@ func newScript(t *testing.T) *script {
 		t: t, rows: memory.New(), wall: start,
 		tokens: map[string]ids.Token{}, layers: map[string]ids.Layer{},
 		holds: map[string]ids.Hold{}, snapshots: map[string]ids.Snapshot{},
+		steps: steps{map[string]uint64{}, map[string]catalog.Stamped{}, map[string]uint64{}},
 	}
 	s.begin()
 	s.decide(func(tx *catalog.Tx) {
@@ -184,20 +186,26 @@ func (s *script) command(tx *catalog.Tx, words []string) (string, error) {
 	case "pin": // TOKEN LAYER-OR-SNAPSHOT
 		hold, err := tx.Pin(catalog.Pin{Request: s.request(words), Layer: s.layers[words[2]], Snapshot: s.snapshots[words[2]]})
 		return s.held(words[1], hold, err)
-	case "publish": // TOKEN HEAD [missing|unknown]
+	case "publish": // TOKEN HEAD [missing|unknown] LABEL=VALUE...
 		verdicts := catalog.Verdicts{}
 		for _, l := range tx.Unsealed(s.layers[words[2]]) {
 			if !slices.Contains(words, "unknown") {
 				verdicts[l.ID] = !slices.Contains(words, "missing")
 			}
 		}
-		snapshot, err := tx.Publish(catalog.Publish{Request: s.request(words[:3]), Head: s.layers[words[2]], Namespace: "n"}, verdicts)
+		snapshot, err := tx.Publish(catalog.Publish{Request: s.request(words[:3]), Head: s.layers[words[2]], Namespace: "n", Labels: labels(words)}, verdicts)
 		s.snapshots[words[1]] = snapshot.ID
 		return fmt.Sprint("published, deleted=", snapshot.Deleted), err
 	case "release":
 		tx.Release(s.holds[words[1]])
-	case "unpublish":
-		tx.DeleteSnapshot(s.snapshots[words[1]], 0)
+	case "name", "stamp", "unpublish", "clear", "names":
+		return s.nameCommand(tx, words)
+	case "find":
+		return s.find(tx, words), nil
+	case "age":
+		return s.age(tx, words[1])
+	case "heartbeat", "suspect", "reboot", "fenceable":
+		return s.watchCommand(tx, words[0])
 	case "condemn":
 		tx.Condemn(s.proposals)
 	case "confirm":

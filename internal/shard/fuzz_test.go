@@ -42,6 +42,22 @@ type stopped struct{ clock.System }
 
 func (*stopped) Wall() time.Time { return time.UnixMilli(1 << 41) }
 
+// alone is the peers of the only shard.
+type alone struct {
+	api.PeerServiceClient
+	s *Shard
+}
+
+func (a alone) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	reply, err := a.s.StampSnapshot(ctx, req)
+	return reply, Explain(err)
+}
+
+func (a alone) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	reply, err := a.s.ClearSnapshot(ctx, req)
+	return reply, Explain(err)
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -54,18 +70,26 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Clock: &stopped{}, TokenWindow: time.Hour})))
 	go loop.Run(ctx)
 	s := &Shard{Arbiter: loop, Store: fullStore{}}
+	s.Peers = alone{s: s}
 	must(0, s.do(ctx, func(tx *catalog.Tx) { tx.Found("secret", 1) }))
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
 	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
 	hold := must(s.AddLayers(ctx, &api.AddLayersRequest{Token: token(1), Holder: holder, Layers: specs})).Hold
 	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(2), Holder: holder, Head: hold.Layer})).Snapshot.Id
+	named := must(s.Publish(ctx, &api.PublishRequest{Token: token(4), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}})).Snapshot.Id
+	must(s.SetName(ctx, &api.SetNameRequest{Token: token(5), Name: "a:b", Snapshot: named}))
 	return s, []proto.Message{
+		&api.SetNameRequest{Token: token(3), Name: "a:b", Expected: &named},
+		&api.SetNameRequest{Token: token(3), Name: "c:d", Snapshot: snapshot},
+		&api.ListNamesRequest{Prefix: "a", Snapshot: named, PageToken: "a:a"},
+		&api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{Labels: map[string]string{"a": "b"}, Sizes: true}},
 		&api.PinRequest{Token: token(3), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot}, Presign: true},
 		&api.AddLayersRequest{Token: token(3), Holder: holder, Parent: hold.Layer, Layers: specs},
 		&api.PublishRequest{Token: token(3), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}},
 		&api.ReleaseRequest{Hold: hold.Id},
 		&api.DeleteSnapshotRequest{Snapshot: snapshot},
+		&api.DeleteSnapshotRequest{Snapshot: named},
 		&api.FenceHostRequest{Holder: holder},
 		&api.ListHoldersRequest{Host: "h", PageToken: holder},
 		&api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: holder, PageSize: 1}},
@@ -100,6 +124,9 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.Seal)
 		try(t, data, s.GetLayer)
 		try(t, data, s.GetSnapshot)
+		try(t, data, s.GetName)
+		try(t, data, s.ListNames)
+		try(t, data, s.SetName)
 		try(t, data, s.Release)
 		try(t, data, s.DeleteSnapshot)
 		try(t, data, s.RegisterHost)

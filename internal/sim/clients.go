@@ -29,6 +29,7 @@ var actions = []action{
 	{"look", 1, onLayer(func(w *world, l *layer) { w.try(w.getLayer(l)) })},
 	{"restore", 2, (*world).restore},
 	{"end", 8, (*world).endOne},
+	{"rename", 3, (*world).rename},
 	{"purge", 2, (*world).purge},
 	{"retry", 6, (*world).retry},
 	{"impostor", 1, (*world).impostor},

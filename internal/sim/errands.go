@@ -81,7 +81,9 @@ func (w *world) end(r *ref) errand {
 		} else {
 			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
 		}
-		if w.expect("the end of a reference", err) {
+		if reasonOf(err) == api.SnapshotNamed && r.nameAsked {
+			w.reach(refusedNamed)
+		} else if w.expect("the end of a reference", err) {
 			w.note(&r.ended)
 		}
 		return err

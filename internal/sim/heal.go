@@ -86,6 +86,7 @@ func (w *world) heal() {
 		c.skew = 0
 	}
 	w.onEachShard(w.resumeCollector)
+	w.removeNames()
 
 	var doubts []errand
 	for _, r := range w.oracle.requests {

@@ -175,3 +175,11 @@ func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.Joi
 func (p peers) RefuseHolder(_ context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RefuseHolder, req, saying("RefuseHolder number %d", req.Holder))
 }
+
+func (p peers) StampSnapshot(_ context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return relay(p, shardOf(req.Snapshot), (*shard.Shard).StampSnapshot, req, saying("StampSnapshot %s with %d", req.Snapshot, req.Ticket))
+}
+
+func (p peers) ClearSnapshot(_ context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return relay(p, 0, (*shard.Shard).ClearSnapshot, req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Ticket))
+}

@@ -17,11 +17,14 @@ type oracle struct {
 	byID     map[ids.Layer]*layer
 	unnamed  map[ids.Layer]bool // deleted before any reply named them
 	refs     []*ref
-	refNames map[string]bool
+	refNames map[string]*ref
 	requests []*request
 	brakes   [maxShards]brake
 	robbed   *layer // an intruder has removed its object
 	alarmed  bool
+
+	namings   []*naming
+	lastNamed map[string]*ref // what each name was last asked to point to
 
 	sawFuture bool // a token has arrived before its time
 	misled    bool // see deciding
@@ -70,15 +73,16 @@ type layer struct {
 // A ref is a hold or a snapshot. It is in force from when it is granted until
 // someone so much as asks for its end.
 type ref struct {
-	name     string
-	layer    *layer
-	holder   *holder // nil for a snapshot
-	endAsked bool
-	ended    moment
+	name      string
+	layer     *layer
+	holder    *holder // nil for a snapshot
+	nameAsked bool
+	endAsked  bool
+	ended     moment
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{w: w, byID: map[ids.Layer]*layer{}, unnamed: map[ids.Layer]bool{}, refNames: map[string]bool{}}
+	return &oracle{w: w, byID: map[ids.Layer]*layer{}, unnamed: map[ids.Layer]bool{}, refNames: map[string]*ref{}, lastNamed: map[string]*ref{}}
 }
 
 func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *layer {
@@ -95,11 +99,11 @@ func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *laye
 }
 
 func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
-	if o.refNames[name] {
+	if o.refNames[name] != nil {
 		o.w.failf("reused ID: %s was granted to two tokens", name)
 	}
 	r := &ref{name: name, layer: head, holder: h, endAsked: h != nil && h.fenceAsked}
-	o.refs, o.refNames[name] = append(o.refs, r), true
+	o.refs, o.refNames[name] = append(o.refs, r), r
 	for l := head; l != nil && !r.endAsked; l = l.parent {
 		if l.guards++; l.doomed != 0 {
 			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.doom)

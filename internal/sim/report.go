@@ -41,6 +41,8 @@ const (
 	refusedFenced
 	refusedTooDeep
 	refusedMismatch
+	refusedNamed
+	namingLost
 	pathCount
 )
 
@@ -76,6 +78,8 @@ var pathNames = [pathCount]string{
 	refusedFenced:        "holder_fenced",
 	refusedTooDeep:       "chain_too_deep",
 	refusedMismatch:      "token_mismatch",
+	refusedNamed:         "snapshot_named",
+	namingLost:           "a naming lost to a deletion",
 }
 
 // Paths counts the schedules that reached each rare path.

@@ -47,13 +47,15 @@ func (r *request) String() string {
 	return fmt.Sprintf("%s %v by %s on %s", r.verb, r.token, r.holder.name, target)
 }
 
+// clientShard is in the clients' tokens, and in no link's.
+const clientShard = ids.MaxShards - 1
+
 func (w *world) newRequest(r request) *request {
 	at := w.now
 	if w.chance(w.faults.WildToken) {
 		at += w.skew(w.mix.ClientsAhead)
 	}
-	const client = ids.MaxShards - 1 // no link's token has this shard
-	r.token = ids.TokenAt(dawn.Add(at).UnixMilli(), client, w.rand.Uint64()>>2)
+	r.token = ids.TokenAt(dawn.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
 	w.oracle.requests = append(w.oracle.requests, &r)
 	return &r
 }
@@ -107,7 +109,8 @@ func (r *request) serve(n *node, asked moment) error {
 		}
 		return err
 	}
-	reply, err := n.Publish(ctx, &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target})
+	labels := map[string]string{"layers": fmt.Sprint(r.layer.depth)}
+	reply, err := n.Publish(ctx, &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target, Labels: labels})
 	if err == nil && o.granted(r, reply.Snapshot.Id, asked) {
 		o.made(r, r.layer, nil, !reply.Snapshot.Deleted, asked)
 		o.sealed(r.layer)

@@ -1,0 +1,110 @@
+package catalog_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// steps is what the callers of namings and deletions remember between their
+// steps, by the name of the token or the snapshot.
+type steps struct {
+	tickets map[string]uint64
+	stamped map[string]catalog.Stamped
+	cleared map[string]uint64
+}
+
+func labels(words []string) (found []catalog.Label) {
+	for _, word := range words {
+		if name, value, ok := strings.Cut(word, "="); ok {
+			found = append(found, catalog.Label{Name: name, Value: value})
+		}
+	}
+	return found
+}
+
+func (s *script) snapshotName(id ids.Snapshot) string {
+	for name, known := range s.snapshots {
+		if known == id && id.Serial != 0 {
+			return name
+		}
+	}
+	return "nothing"
+}
+
+func (s *script) nameCommand(tx *catalog.Tx, words []string) (string, error) {
+	switch words[0] {
+	case "name": // TOKEN NAME SNAPSHOT [expect SNAPSHOT]
+		req := catalog.Naming{Request: s.request(words), Name: words[2], To: s.snapshots[words[3]]}
+		if len(words) > 4 {
+			req.From = new(s.snapshots[words[5]])
+		}
+		previous, err := tx.SetName(req, s.stamped[words[1]])
+		if need, ok := errors.AsType[catalog.NeedStamp](err); ok {
+			s.tickets[words[1]] = need.Ticket
+			return "needs a stamp", nil
+		}
+		return "was " + s.snapshotName(previous), err
+	case "stamp": // TOKEN SNAPSHOT
+		err := tx.Stamp(s.snapshots[words[2]], s.tickets[words[1]])
+		refusal, _ := errors.AsType[catalog.Refusal](err)
+		s.stamped[words[1]] = catalog.Stamped{Ticket: s.tickets[words[1]], Refusal: refusal}
+		return "ok", err
+	case "unpublish":
+		if ticket := tx.DeleteSnapshot(s.snapshots[words[1]], s.cleared[words[1]]); ticket != 0 {
+			s.tickets[words[1]] = ticket
+			return "must be cleared", nil
+		}
+		return "ok", nil
+	case "clear":
+		err := tx.Clear(s.snapshots[words[1]], s.tickets[words[1]])
+		if err == nil {
+			s.cleared[words[1]] = s.tickets[words[1]]
+		}
+		return "ok", err
+	}
+	var all []string
+	for _, n := range tx.Names(ids.Snapshot{}, "", "", 100) {
+		all = append(all, n.Name+"="+s.snapshotName(n.Snapshot))
+	}
+	return fmt.Sprint(all), nil
+}
+
+func (s *script) find(tx *catalog.Tx, words []string) string {
+	var pages [][]string
+	for q := (catalog.Query{Namespace: "n", Labels: labels(words), Limit: 2}); len(pages) == 0 || q.After != 0; {
+		var found []catalog.Snapshot
+		var page []string
+		found, q.After = tx.Snapshots(q)
+		for _, snapshot := range found {
+			page = append(page, s.snapshotName(snapshot.ID))
+		}
+		pages = append(pages, page)
+	}
+	return fmt.Sprint(pages)
+}
+
+func (s *script) age(tx *catalog.Tx, name string) (string, error) {
+	snapshot, err := tx.Snapshot(s.snapshots[name])
+	return start.Add(s.monotonic).Sub(time.UnixMilli(snapshot.Created())).String(), err
+}
+
+func (s *script) watchCommand(tx *catalog.Tx, command string) (string, error) {
+	switch command {
+	case "heartbeat":
+		return "ok", tx.Heard(s.holder)
+	case "suspect":
+		tx.Suspect(s.holder.Number)
+		return "ok", nil
+	case "reboot":
+		_, err := tx.Register("host", "second boot")
+		return "ok", err
+	}
+	_, fenceable := tx.Fenceable(s.holder.Number)
+	w, watched := tx.Watched(s.holder.Number)
+	return fmt.Sprintf("%v, watched=%v suspect=%v %.59q", fenceable, watched, w.SuspectSince != 0, w.NotFenced), nil
+}

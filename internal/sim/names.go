@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A naming is a SetName under one token, and what came of it.
+type naming struct {
+	req     *api.SetNameRequest
+	outcome string // the reason that it was refused, or what it replaced
+}
+
+// rename points a name at a snapshot, often just as that is being deleted, and
+// then deletes what the name pointed to.
+func (w *world) rename() {
+	to := w.anySnapshot()
+	if to == nil {
+		return
+	}
+	name := oneOf(w, "a:latest", "b:latest", "c:latest")
+	old := w.oracle.lastNamed[name]
+	if w.chance(0.6) {
+		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
+	}
+	w.try(w.setName(w.newNaming(name, to)))
+	w.try(w.getName(name))
+	if w.chance(0.4) { // the same race again, on a snapshot that has a ticket
+		w.try(w.setName(w.newNaming(name, nil)))
+		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
+		w.sleep(w.upTo(8 * maxHop))
+		w.try(w.setName(w.newNaming(name, to)))
+		w.try(w.getName(name))
+	}
+	if old != nil {
+		w.try(w.end(old))
+	}
+	if w.chance(0.3) {
+		w.try(w.setName(lately(w, w.oracle.namings)))
+	}
+}
+
+func (w *world) newNaming(name string, to *ref) *naming {
+	token := ids.TokenAt(dawn.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	s := &naming{req: &api.SetNameRequest{Token: token.String(), Name: name}}
+	if to != nil {
+		s.req.Snapshot, to.nameAsked = to.name, true
+		if old := w.oracle.lastNamed[name]; old != nil && w.chance(0.3) {
+			s.req.Expected = &old.name
+		}
+		w.oracle.lastNamed[name] = to
+	}
+	w.oracle.namings = append(w.oracle.namings, s)
+	return s
+}
+
+func (w *world) setName(s *naming) errand {
+	return errand{0, saying("SetName %s %s to %q", s.req.Token, s.req.Name, s.req.Snapshot), func(n *node, asked moment) error {
+		reply, err := n.SetName(context.Background(), s.req)
+		reason := reasonOf(err)
+		switch {
+		case reason.Retryable(), reason == api.TokenExpired:
+			return err
+		case reason == api.SnapshotDeleted, reason == api.NotFound:
+			w.reach(namingLost)
+			w.oracle.stands(w.oracle.refNames[s.req.Snapshot], false, asked)
+		case s.req.Expected == nil || reason != api.NameMoved:
+			if w.expect("SetName", err) && s.req.Expected != nil && *s.req.Expected != reply.Previous {
+				w.failf("wrong swap: %s expected %s, and replaced %q", s.req.Token, *s.req.Expected, reply.Previous)
+			}
+		}
+		outcome := fmt.Sprintf("%s %q", string(reason), reply.GetPrevious())
+		if s.outcome != "" && s.outcome != outcome {
+			w.failf("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
+		}
+		s.outcome = outcome
+		return err
+	}}
+}
+
+// getName checks I11.
+func (w *world) getName(name string) errand {
+	return errand{0, saying("GetName %s", name), func(n *node, asked moment) error {
+		reply, err := n.GetName(context.Background(), &api.GetNameRequest{Name: name})
+		if reasonOf(err) != api.NotFound && w.expect("GetName", err) && w.oracle.refNames[reply.Snapshot].ended.before(asked) {
+			w.failf("dangling name: %s points to %s, which is deleted", name, reply.Snapshot)
+		}
+		return err
+	}}
+}
+
+// removeNames lets the deletions that names stood in the way of go ahead. It
+// first requires each name's snapshot to be there.
+func (w *world) removeNames() {
+	if len(w.oracle.namings) == 0 {
+		return
+	}
+	w.eventually(func() string {
+		var names []*api.Name
+		w.insist(errand{0, saying("ListNames"), func(n *node, _ moment) error {
+			reply, err := n.ListNames(context.Background(), &api.ListNamesRequest{})
+			if err == nil {
+				names = reply.Names
+			}
+			return err
+		}})
+		for _, n := range names {
+			w.insist(w.getSnapshot(w.oracle.refNames[n.Snapshot]))
+			w.insist(w.getName(n.Name))
+			// A token may expire on its way, so each try has a new one.
+			w.once(w.setName(w.newNaming(n.Name, nil)))
+		}
+		if len(names) > 0 {
+			return "no progress: " + names[0].Name + " cannot be removed"
+		}
+		return ""
+	})
+}
