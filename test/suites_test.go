@@ -46,3 +46,15 @@ func TestOneNode(t *testing.T) {
 		{"WrongPlaces", wrongPlaces},
 	})
 }
+
+func TestHostsAndUsers(t *testing.T) {
+	play(t, 3, 3, []scenario{
+		{"RequestsOnTheirWay", requestsOnTheirWay},
+		{"InterruptedCommands", interruptedCommands},
+		{"FencedZombie", fencedZombie},
+		{"Names", cliNames},
+		{"Prune", cliPrune},
+		{"KilledHostAgent", killedHostAgent},
+		{"NamesUnderFire", namesUnderFire},
+	})
+}
