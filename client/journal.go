@@ -35,6 +35,7 @@ type Journal struct {
 type entry struct {
 	Repository string `json:"repository"`
 	Owner      string `json:"owner,omitempty"`
+	Granted    bool   `json:"granted,omitempty"`  // the caller has been given it
 	Unwanted   bool   `json:"unwanted,omitempty"` // the caller has let go of it
 
 	// The requests, in protobuf. There is a Pin or an AddLayers.
@@ -66,13 +67,16 @@ func (h *Host) Journalled(j *Journal, owner string) *Host {
 	return &Host{c: h.c, id: h.id, journal: j, owner: owner}
 }
 
-// A Kept is a hold that Recover found and kept. It has a Hold or a Draft. Such
-// a Draft has lost its sources, so it can be published only if its uploads
-// had finished.
+// A Kept is a hold of a running owner. Unless it is Lost, it has a Hold or a
+// Draft. Such a Draft has no sources, so it can be published only if its
+// uploads had finished.
 type Kept struct {
 	Owner string
 	Hold  *Hold
 	Draft *Draft
+	// Lost means that somebody else ended the hold, as a fence does. The owner
+	// must not go on using its layers.
+	Lost bool
 }
 
 // Recover deals with the holds that earlier processes left in the journal. It
@@ -167,7 +171,14 @@ func (n *note) sending(req any) error {
 	return nil
 }
 
-// unwanted and end need no sync. If one is lost, Recover only has more to ask.
+// granted, unwanted and end need no sync. Only a power cut loses one, and that
+// leaves no owner running.
+func (n *note) granted() {
+	if n != nil {
+		n.update(func(e *entry) { e.Granted = true })
+	}
+}
+
 func (n *note) unwanted() {
 	if n != nil {
 		n.update(func(e *entry) { e.Unwanted = true })
@@ -184,7 +195,6 @@ func (n *note) end() {
 	n.j.ledger.Set(n.token, nil)
 }
 
-// recover returns nil if there is no hold, or no longer is.
 func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	if n.entry.Repository != n.j.repository {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
@@ -193,10 +203,14 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	switch {
 	case err == nil && h.hold.GetReleased(), grantedNothing(err):
 		n.end()
+		if keep && n.entry.Granted {
+			return &Kept{Owner: n.entry.Owner, Lost: true}, nil
+		}
 		return nil, nil
 	case err != nil:
 		return nil, err
 	case keep:
+		n.granted()
 		return kept, nil
 	}
 	return nil, h.Release(ctx)

@@ -44,13 +44,16 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		return none, err
 	}
 	defer c.paid()
-	if grantedNothing(err) || resp.GetHold().GetReleased() {
+	switch {
+	case resp.GetHold().GetReleased():
 		n.end()
-	} else if err != nil {
-		n.unwanted()
-	}
-	if resp.GetHold().GetReleased() {
 		return none, ErrReleased
+	case err == nil:
+		n.granted()
+	case grantedNothing(err):
+		n.end()
+	default:
+		n.unwanted()
 	}
 	return resp, err
 }

@@ -117,7 +117,7 @@ func killedHostAgent(w *world) {
 
 		eventually(w, "the agent is busy", func() bool { return len(w.holds(w.host)) > len(staying)+4 })
 		if life == 3 {
-			leader := w.leaderOf(shardOf(s.Id))
+			leader := w.leadingNode(shardOf(s.Id))
 			leader.Kill()
 			w.kill(agent)
 			w.restart(leader)
@@ -166,7 +166,8 @@ func (s snare) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	body, _ := io.ReadAll(req.Body)
 	late := req.Clone(context.Background())
-	late.Body, req.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+	late.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	req.Body, _ = late.GetBody()
 	if call == "Pin" {
 		if resp, err := http.DefaultTransport.RoundTrip(req); err == nil {
 			resp.Body.Close()

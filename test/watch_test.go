@@ -22,10 +22,10 @@ const agentScript = `cd "$0"; echo "$FENCE_HOST" >> runs
 while [ -e runs ] && [ ! -e result ]; do sleep 0.05; done
 cat result; grep -q off result`
 
-func (w *world) leaderOf(shard int) (leader *local.Process) {
+func (w *world) leadingNode(shard int) (leader *local.Process) {
 	w.Helper()
 	eventually(w, "the shard has a leader", func() bool {
-		url := w.topology().Leaders[shard]
+		url := w.leaderOf(shard)
 		i := slices.IndexFunc(w.cluster.Nodes(), func(p *local.Process) bool { return p.URL == url && p.Running() })
 		if i >= 0 {
 			leader = w.cluster.Nodes()[i]
@@ -91,7 +91,7 @@ func TestFenceAgent(t *testing.T) {
 	w.check(os.Remove(result))
 	before := len(runs())
 	eventually(w, "the agent runs again", func() bool { return len(runs()) > before })
-	leader := w.leaderOf(0)
+	leader := w.leadingNode(0)
 	leader.Kill()
 	w.expect(w.holder("victim").Suspect && len(w.holds(victim)) == len(layers), w.holder("victim"))
 
