@@ -30,13 +30,13 @@ type Ledger struct {
 	path string
 	sync func(*os.File) error
 
-	syncing sync.Mutex // taken before mu
-	synced  int64      // the last change that is durable
-
 	mu      sync.Mutex
 	file    *os.File // nil once closed
 	entries map[string][]byte
 	changes int64
+	synced  int64 // the last change that is durable
+	syncing bool
+	idle    sync.Cond // a sync has ended
 	lines   int
 	suspect bool // a write or a sync failed, so the file may lack any change
 }
@@ -56,6 +56,7 @@ func Open(path string) (*Ledger, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	l := &Ledger{path: path, sync: (*os.File).Sync, file: file, entries: map[string][]byte{}}
+	l.idle.L = &l.mu
 	for line := range bytes.SplitSeq(data, []byte("\n")) {
 		sum, change, _ := bytes.Cut(line, []byte(" "))
 		if key, value, _ := bytes.Cut(change, []byte(" ")); string(sum) == checksum(change) {
@@ -135,29 +136,29 @@ func (l *Ledger) Set(key string, value []byte) {
 
 // Sync makes every earlier change durable. Callers that arrive during one
 // fsync share the next.
-func (l *Ledger) Sync() error {
+func (l *Ledger) Sync() (err error) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	wanted := l.changes
-	l.mu.Unlock()
-
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
-	if l.synced >= wanted {
-		return nil
+	for l.syncing && l.synced < wanted {
+		l.idle.Wait()
 	}
-	l.mu.Lock()
 	file, covered := l.file, l.changes
-	var err error
-	if file == nil {
-		err = os.ErrClosed
-	} else if l.suspect || l.lines > 2*len(l.entries)+slack {
+	switch {
+	case l.synced >= wanted:
+		return nil
+	case file == nil:
+		return os.ErrClosed
+	case l.suspect || l.lines > 2*len(l.entries)+slack:
 		err = l.rewrite()
-	} else {
+	default:
+		l.syncing = true
 		l.mu.Unlock()
 		err = l.sync(file)
 		l.mu.Lock()
+		l.syncing = false
+		l.idle.Broadcast()
 	}
-	defer l.mu.Unlock()
 	if err != nil {
 		l.suspect = true
 		return err
@@ -193,10 +194,11 @@ func (l *Ledger) rewrite() error {
 
 // Close unlocks the file, and removes it if the map is empty.
 func (l *Ledger) Close() (err error) {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for l.syncing {
+		l.idle.Wait()
+	}
 	if l.file == nil {
 		return nil
 	}
