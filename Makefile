@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: build bench-peers demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -29,11 +29,22 @@ test: system-packages lint model ## Run the linters, the models, 5,000 simulated
 	go test ./internal/sim -run Schedules -schedules 5000
 	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v '/torture$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
+	go test -C peers -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags powercut,hardship,seaweedfs,large ./...
 	.tools/staticcheck -tags powercut,hardship,seaweedfs,large ./...
+	cd peers && go vet ./... && ../.tools/staticcheck ./...
+
+PEERS := raft postgres plain
+LAYERS := 2000000
+STORES := 4
+BENCH := --find-capacity
+CONTAINERD_LAYERS := 10000 100000 1000000
+bench-peers: build system-packages ## Measure both engines and plain PostgreSQL at LAYERS, and containerd at CONTAINERD_LAYERS
+	go build -C peers -o ../bin/peers .
+	bin/peers -stores $(STORES) -bench '--layers $(LAYERS) $(BENCH)' $(PEERS) $(addprefix containerd:,$(CONTAINERD_LAYERS))
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces
 	go test $(if $(V),-v) ./model

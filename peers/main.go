@@ -1,0 +1,81 @@
+// Command peers measures Tidemark's two engines, plain PostgreSQL and
+// containerd, one after another. It prints a line of JSON for each result, and
+// progress on stderr. `make bench-peers` runs it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/tidemark/tidemark/peers/containerd"
+)
+
+type options struct {
+	tidemark    string
+	bench       []string // flags for `tidemark bench`
+	stores      int
+	connections int
+	scratch     string
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.tidemark, "tidemark", "bin/tidemark", "the program")
+	flag.IntVar(&o.stores, "stores", 1, "how many object stores")
+	flag.IntVar(&o.connections, "connections", 96, "the size of plain PostgreSQL's pool")
+	flag.StringVar(&o.scratch, "containerd-dir", "/dev/shm", "where containerd keeps its data; in memory its syncs are free")
+	bench := flag.String("bench", "--find-capacity", "flags for tidemark bench")
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "usage: peers [flags] {raft | postgres | plain | containerd:LAYERS}...")
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+	o.bench = strings.Fields(*bench)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var lines []byte
+	var failures error
+	for _, system := range flag.Args() {
+		result, err := o.measure(ctx, system)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", system, err))
+			continue
+		}
+		line, _ := json.Marshal(result)
+		lines = fmt.Appendf(lines, "{\"system\":%q,%s\n", system, line[1:])
+	}
+	os.Stdout.Write(lines) // together and last, after all the progress
+	if failures != nil {
+		fmt.Fprintln(os.Stderr, failures)
+		os.Exit(1)
+	}
+}
+
+func (o options) measure(ctx context.Context, system string) (any, error) {
+	switch system {
+	case "raft", "postgres":
+		return o.runBench(ctx, "--engine", system, "--stores", strconv.Itoa(o.stores))
+	case "plain":
+		return o.runPlain(ctx)
+	}
+	size, named := strings.CutPrefix(system, "containerd:")
+	layers, err := strconv.Atoi(size)
+	if !named || err != nil {
+		return nil, errors.New("name raft, postgres, plain or containerd:LAYERS")
+	}
+	dir, err := os.MkdirTemp(o.scratch, "tidemark-peer-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	return containerd.Measure(ctx, dir, layers)
+}

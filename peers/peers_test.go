@@ -1,0 +1,29 @@
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/peers/containerd"
+)
+
+// The benchmark checks every answer, and watches garbage go.
+func TestPlainPassesTheBenchmarksChecks(t *testing.T) {
+	o := options{tidemark: filepath.Join(t.TempDir(), "tidemark"), stores: 2, connections: 16,
+		bench: strings.Fields("--layers 20000 --working-set 500 --holders 20 --holds 100 --rate 100 --warmup 5s --duration 10s")}
+	if output, err := exec.Command("go", "build", "-C", "..", "-o", o.tidemark, "./cmd/tidemark").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	s, err := o.runPlain(t.Context())
+	if err != nil || s.Requests == 0 || s.Reclaim == 0 || s.Reclaim >= 60 {
+		t.Fatalf("%+v, %v", s, err)
+	}
+}
+
+func TestContainerdReclaims(t *testing.T) {
+	if r, err := containerd.Measure(t.Context(), t.TempDir(), 1000); err != nil || len(r.Took) == 0 || r.IdleP99 == 0 {
+		t.Fatalf("%+v, %v", r, err)
+	}
+}

@@ -1,0 +1,70 @@
+package plain
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// ListSnapshots gives a whole namespace as one page.
+func (s *Server) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	rows, _ := s.db.Query(ctx, `SELECT id, head, labels FROM snapshots WHERE namespace = $1 ORDER BY id`, req.Namespace)
+	snapshots, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*api.Snapshot, error) {
+		var id, head uint64
+		var labels map[string]string
+		err := row.Scan(&id, &head, &labels)
+		return &api.Snapshot{Id: ids.Snapshot{Serial: id}.String(), Head: layerID(head), Namespace: req.Namespace, Labels: labels}, err
+	})
+	return &api.ListSnapshotsResponse{Snapshots: snapshots}, explain(err)
+}
+
+// GetCollector answers from the server's statistics, because counting rows
+// would slow the run that it is asked in.
+func (s *Server) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
+	r := &api.GetCollectorResponse{}
+	err := s.db.QueryRow(ctx, `SELECT pg_stat_get_live_tuples('layers'::regclass), pg_stat_get_live_tuples('holds'::regclass),
+		pg_stat_get_live_tuples('reviews'::regclass), pg_stat_get_live_tuples('doomed'::regclass)`).
+		Scan(&r.Layers, &r.Holds, &r.Proposed, &r.Condemned)
+	return r, explain(err)
+}
+
+// LoadFiller copies a batch into the tables.
+func (s *Server) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
+	var top ids.Layer
+	var err error
+	if req.Parent != "" {
+		if top, err = ids.ParseLayer(req.Parent); err != nil {
+			return nil, invalid(err)
+		}
+	}
+	var first uint64
+	err = pgx.BeginFunc(ctx, s.db, func(tx pgx.Tx) error {
+		var above int
+		if err := tx.QueryRow(ctx, `SELECT nextval('filler_serials'), coalesce((SELECT depth FROM layers WHERE id = $1 FOR KEY SHARE), 0)`,
+			top.Serial).Scan(&first, &above); err != nil {
+			return err
+		}
+		var layers, snapshots [][]any
+		depths := make([]int, len(req.Layers))
+		for i, f := range req.Layers {
+			id, parent := first+uint64(i), top.Serial
+			if depths[i] = above + 1; f.Back > 0 {
+				parent, depths[i] = id-uint64(f.Back), depths[i-int(f.Back)]+1
+			}
+			layers = append(layers, []any{id, parent, f.Size, depths[i], int(api.LayerState_LAYER_STATE_SEALED), catalog.FillerName, f.Sha256})
+			if f.Publish {
+				snapshots = append(snapshots, []any{id, id, catalog.FillerName})
+			}
+		}
+		if _, err := tx.CopyFrom(ctx, pgx.Identifier{"layers"}, []string{"id", "parent", "size", "depth", "state", "kind", "sha256"}, pgx.CopyFromRows(layers)); err != nil {
+			return err
+		}
+		_, err := tx.CopyFrom(ctx, pgx.Identifier{"snapshots"}, []string{"id", "head", "namespace"}, pgx.CopyFromRows(snapshots))
+		return err
+	})
+	return &api.LoadFillerResponse{FirstSerial: first}, explain(err)
+}
