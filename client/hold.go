@@ -40,6 +40,16 @@ func (h *held) Release(ctx context.Context) error {
 	return h.c.release(ctx, h.note, h.hold.Id)
 }
 
+// HandOver takes the hold out of its journal for good, so that Recover leaves it
+// alone. Call it before telling the hold's ID to whoever will release it.
+func (h *held) HandOver() error {
+	if h.note == nil {
+		return nil
+	}
+	h.note.end()
+	return h.note.j.ledger.Sync()
+}
+
 // A signer repeats the request that granted a hold, to get fresh URLs.
 type signer func(context.Context) (*api.Hold, []*api.Layer, error)
 

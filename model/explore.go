@@ -37,6 +37,8 @@ func Check(model, changed string) Result {
 		return explore(link{parent: sealed, head: true}, linkNext, linkClean)
 	case "join":
 		return explore(join{}, joinNext, joinClean)
+	case "name":
+		return explore(name{}, nameNext, nameClean)
 	case "horizon":
 		return explore(horizon{lag: window}, horizonNext, horizonClean)
 	}

@@ -220,14 +220,16 @@ func requestsOnTheirWay(w *world) {
 func interruptedCommands(w *world) {
 	s, store := w.publish("", 1), w.cluster.Stores()[0]
 	var own *client.Host
-	read := func() *exec.Cmd {
-		cmd := w.command(localtest.Binary(w), "read", s.Head, filepath.Join(w.TempDir(), "copy"))
+	file := filepath.Join(w.TempDir(), "copy")
+	read := []string{"read", s.Head, file}
+	command := func(args ...string) *exec.Cmd {
+		cmd := w.command(localtest.Binary(w), args...)
 		cmd.Env = append(cmd.Env, "TIDEMARK_HOLDER=")
 		return cmd
 	}
-	begin := func() (cmd *exec.Cmd, hold string) {
+	begin := func(args ...string) (cmd *exec.Cmd, hold string) {
 		before := w.holds(own)
-		cmd = read()
+		cmd = command(args...)
 		w.check(cmd.Start())
 		eventually(w, "the command has its hold", func() bool {
 			fresh := slices.DeleteFunc(w.holds(own), func(h string) bool { return slices.Contains(before, h) })
@@ -236,27 +238,28 @@ func interruptedCommands(w *world) {
 		})
 		return cmd, hold
 	}
-	w.run(read(), 0)
+	w.run(command(read...), 0)
 	machine, err := os.Hostname()
 	w.check(err)
 	own = w.sdk.Host(w.jq(`.[0].id`, "holders", machine+"/cli"))
-	foreign, err := own.Pin(w.ctx, s.Id) // no journal has it, so no run may touch it
-	w.check(err)
+	given := w.jq(`.[0].hold.id`, "pin", s.Id, "--holder", own.ID()) // the user's now, so no run may touch it
 
 	store.Freeze()
 	defer store.Thaw()
-	patient, patientHold := begin()
-	killed, killedHold := begin()
-	w.kill(killed)
-	w.wantHolds(own, foreign.ID(), patientHold, killedHold)
-	interrupted, interruptedHold := begin()
-	w.wantHolds(own, foreign.ID(), patientHold, interruptedHold)
+	patient, patientHold := begin(read...)
+	for _, args := range [][]string{read, {"add", "disk=" + file, "--holder", own.ID()}} {
+		killed, killedHold := begin(args...)
+		w.kill(killed)
+		w.wantHolds(own, given, patientHold, killedHold)
+	}
+	interrupted, interruptedHold := begin(read...)
+	w.wantHolds(own, given, patientHold, interruptedHold)
 	w.check(interrupted.Process.Signal(syscall.SIGINT))
 	w.expect(interrupted.Wait() != nil, "success")
-	w.wantHolds(own, foreign.ID(), patientHold)
+	w.wantHolds(own, given, patientHold)
 	store.Thaw()
 	w.check(patient.Wait())
-	w.wantHolds(own, foreign.ID())
+	w.wantHolds(own, given)
 	left, _ := filepath.Glob(filepath.Join(filepath.Dir(w.cluster.Path()), "state", "*", "*", "*"))
 	w.expect(len(left) == 0, left)
 }

@@ -51,11 +51,18 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 }
 
 func addLayers(ctx context.Context, r *remote, parent string, sources []client.Source) error {
-	draft, err := r.host().AddLayers(ctx, parent, sources...)
+	host, err := r.ownHost(ctx)
 	if err != nil {
 		return err
 	}
-	if err := draft.Upload(ctx); err != nil {
+	draft, err := host.AddLayers(ctx, parent, sources...)
+	if err != nil {
+		return err
+	}
+	if err = draft.Upload(ctx); err == nil {
+		err = draft.HandOver()
+	}
+	if err != nil {
 		return errors.Join(err, draft.Release(ctx))
 	}
 	resp := &api.AddLayersResponse{Hold: &api.Hold{Id: draft.ID(), Holder: r.holder, Layer: draft.Head(), Token: draft.Request().Token}}

@@ -17,9 +17,9 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// Some commands hold things only while they run. Each such run has a journal
-// of its own, and keeps it locked. So a journal that can be locked is that of
-// a run which died, and its holds can be released.
+// A run's holds are its own until it releases them, or hands them over to the
+// user. Each run has a journal of them, and keeps it locked. So a journal that
+// can be locked is that of a run which died, and its holds can be released.
 
 // tidyingTime bounds how long a run works for the dead ones.
 const tidyingTime = 5 * time.Second

@@ -34,6 +34,9 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		if err == nil && resp.Hold.Released {
 			err = client.ErrReleased
 		}
+		if err == nil {
+			err = hold.HandOver()
+		}
 		if err != nil {
 			return errors.Join(err, hold.Release(ctx))
 		}
@@ -53,8 +56,12 @@ The hold outlives this command and never expires; end it with tidemark release.`
 
 // pin takes a name or either kind of ID. An ID's first letter says which it is.
 func (r *remote) pin(ctx context.Context, id string) (*client.Hold, error) {
-	if strings.HasPrefix(id, "l") && !client.IsName(id) {
-		return r.host().PinLayer(ctx, id)
+	host, err := r.ownHost(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return r.host().Pin(ctx, id)
+	if strings.HasPrefix(id, "l") && !client.IsName(id) {
+		return host.PinLayer(ctx, id)
+	}
+	return host.Pin(ctx, id)
 }
