@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/lni/dragonboat/v4/config"
 	"github.com/lni/dragonboat/v4/raftio"
@@ -81,12 +83,31 @@ func (db logDB) write(write func() error) error {
 	return db.must(write())
 }
 
+// A leader reads its log for a follower that lags, up to 64 MiB of it, at each
+// of that follower's heartbeats, and does nothing else meanwhile. Reads that take
+// longer than a heartbeat pile up until it is deposed. So they go in pieces, and
+// stop after readBudget.
+const (
+	readBudget   = 10 * time.Millisecond
+	pieceEntries = 128
+	pieceBytes   = 1 << 20
+)
+
 func (db logDB) IterateEntries(entries []pb.Entry, size, group, id, low, high, maxSize uint64) ([]pb.Entry, uint64, error) {
 	defer db.log.opts.Fuse.Catch()
-	had := len(entries)
-	entries, size, err := db.ILogDB.IterateEntries(entries, size, group, id, low, high, maxSize)
-	if err == nil && uint64(len(entries)-had) < high-low && size <= maxSize {
-		err = fmt.Errorf("entries from %d to %d are missing", low, high)
+	for began := time.Now(); low < high; {
+		had := len(entries)
+		var err error
+		entries, size, err = db.ILogDB.IterateEntries(entries, size, group, id, low, min(high, low+pieceEntries), min(maxSize, size+pieceBytes))
+		if err == nil && len(entries) == had {
+			err = fmt.Errorf("entries from %d to %d are missing", low, high)
+		}
+		if low += uint64(len(entries) - had); db.must(err) != nil || size > maxSize {
+			break
+		}
+		if low < high && maxSize < math.MaxUint64 && time.Since(began) > readBudget {
+			return entries, maxSize + 1, nil // the only reason for stopping that Dragonboat accepts
+		}
 	}
-	return entries, size, db.must(err)
+	return entries, size, nil
 }
