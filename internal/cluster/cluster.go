@@ -62,6 +62,11 @@ func Joined(id uint64) bool { return id >= firstJoiner }
 // NextID returns an ID that no replica of the shard has ever had.
 func (m Members) NextID() uint64 { return m.Era<<eraShift + firstJoiner + m.Version }
 
+// Removed reports whether a replica left the shard in this list or before it.
+func (m Members) Removed(id uint64) bool {
+	return id < m.NextID() && m.Voters[id] == "" && m.Learners[id] == ""
+}
+
 // Supersedes reports whether m is a later list than old.
 func (m Members) Supersedes(old Members) bool {
 	if len(old.Voters) == 0 {
@@ -107,6 +112,11 @@ type Replica struct {
 	Version uint64 // of the last member list that it knows to be committed
 	// Promoting is the node that gets a vote if the rest of its log commits.
 	Promoting string `json:",omitempty"`
+	// Learner says that by its own log it has no vote, and so may not stand.
+	Learner bool `json:",omitempty"`
+	// Heard is the version of a list that its node knew before the rest of this
+	// was read. It has sent nothing since to a replica which that list removed.
+	Heard uint64
 
 	Leads  bool `json:",omitempty"`
 	Ready  bool `json:",omitempty"` // it has kept up with the leader for a while

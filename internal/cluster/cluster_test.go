@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ func shardOn(voters string, replicas map[string]Replica) View {
 		if r.ID == 0 {
 			r.ID = members.At(url)
 		}
+		r.Heard = cmp.Or(r.Heard, members.Version)
 		v.Nodes[url] = Node{Report: Report{Hosted: map[ids.Shard]Replica{0: r}}, Asked: asked, Live: true}
 	}
 	return v
@@ -50,6 +52,8 @@ func TestMuster(t *testing.T) {
 		{"a disk that is being read is no answer", Replica{State: Opening}, asked, "waiting for c"},
 		{"nor is one from before the stop", best, asked.Add(1), "waiting for a and b and c"},
 		{"a promotion in flight adds a voter", with(best, func(r *Replica) { r.Promoting = "d" }), asked, "waiting for d"},
+		{"a voter may still be helping a removed one", with(best, func(r *Replica) { r.Heard = 2 }), asked, "waiting for c to hear"},
+		{"one that does not know of its vote sets no floor", with(best, func(r *Replica) { r.Learner = true }), asked, "{8 {2 50}}"},
 	} {
 		pass, err := shardOn("a b c", map[string]Replica{"a": old, "b": old, "c": test.c}).Muster(0, test.since)
 		got := fmt.Sprint(pass)

@@ -51,11 +51,20 @@ func (v View) Muster(shard ids.Shard, since time.Time) (Pass, error) {
 	if absent := v.absent(shard, since); len(absent) > 0 {
 		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes", strings.Join(absent, " and "))
 	}
-	_, best := v.best(shard)
+	// A removed replica is not asked, but may still count a forgotten vote or
+	// acknowledgement. It must get no more of them.
+	members := v.Members[shard]
+	for _, id := range sortedKeys(members.Voters) {
+		if r := v.replica(shard, id, members.Voters[id]); r.ID != 0 && r.Heard != members.Version {
+			return Pass{}, fmt.Errorf("waiting for %s to hear the latest member list", members.Voters[id])
+		}
+	}
+	// A floor that only a learner reaches would leave nobody to elect.
+	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	if best.Log.Index == 0 {
 		return Pass{}, ErrBlank
 	}
-	if committed := v.committed(shard); best.Log.Index < committed || Era(best.Log.Term) < v.Members[shard].Era {
+	if committed := v.committed(shard); best.Log.Index < committed || Era(best.Log.Term) < members.Era {
 		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d", committed, best.Log.Index)
 	}
 	return Pass{Term: v.highestTerm(shard) + 1, Floor: best.Log}, nil
@@ -78,11 +87,11 @@ func (v View) absent(shard ids.Shard, since time.Time) []string {
 	})
 }
 
-// best returns the voter with the most advanced usable log.
-func (v View) best(shard ids.Shard) (url string, best Replica) {
+// best returns the voter with the most advanced usable log, of those that are fit.
+func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Replica) {
 	voters := v.Members[shard].Voters
 	for _, id := range sortedKeys(voters) {
-		if r := v.replica(shard, id, voters[id]); r.State != Damaged && best.Log.Before(r.Log) {
+		if r := v.replica(shard, id, voters[id]); r.State != Damaged && fit(r) && best.Log.Before(r.Log) {
 			url, best = voters[id], r
 		}
 	}
@@ -139,7 +148,7 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	if _, err := v.Muster(shard, time.Time{}); err == nil || leader != "" {
 		return Override{}, false
 	}
-	survivor, best := v.best(shard)
+	survivor, best := v.best(shard, func(Replica) bool { return true })
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
 		Drop: v.absent(shard, time.Time{}), Term: NextEra(v.highestTerm(shard)),

@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	pb "github.com/lni/dragonboat/v4/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
 )
 
 // oneSurvivor sets up the loss that plain Raft suffers: A and B commit while C
@@ -173,11 +176,94 @@ func TestForgottenVotesWithFiveReplicas(t *testing.T) {
 	if term := forgetful.hosted(0).Term; term <= candidate.Term {
 		t.Errorf("it started in term %d, and may have voted in %d", term, candidate.Term)
 	}
-	request := pb.Message{Type: pb.RequestVote, Term: candidate.Term + 1000, LogTerm: candidate.Log.Term, LogIndex: candidate.Log.Index}
+	request := pb.Message{Type: pb.RequestVote, To: forgetful.hosted(0).ID, Term: candidate.Term + 1000, LogTerm: candidate.Log.Term, LogIndex: candidate.Log.Index}
 	if forgetful.engine.Load().running(0).allow(&request) {
 		t.Error("it would hear a candidate from before its restart")
 	}
 	forgetful.awaitRow("k", "v")
+}
+
+// A removed replica may not know it, and may hold a vote or an acknowledgement
+// that another has forgotten. The model has the whole story (removedIsHeard).
+func TestARemovedReplicaGetsNoAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	n, gone := c.nodes[0], c.nodes[2]
+	e, id := n.engine.Load(), gone.hosted(0).ID
+	members := e.peers.Members()[0]
+	answered := func(id uint64) bool { return e.running(0).allow(&pb.Message{Type: pb.RequestVoteResp, To: id}) }
+	if !answered(id) || !answered(members.NextID()) {
+		t.Error("a member gets no answer, or one that has joined since the last news")
+	}
+	members.Version, members.Voters = members.Version+10, maps.Clone(members.Voters)
+	delete(members.Voters, id)
+	if e.peers.Learn(0, members); answered(id) || n.hosted(0).Heard != members.Version {
+		t.Error("it would still vote for a replica that it knows to be removed")
+	}
+}
+
+// The best log has an entry that was never committed, and is lost before the election.
+func TestAFloorFallsWhenItsLogIsLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	best := c.write(0, "k", "v")
+	others := c.others(best)
+	others[0].awaitRow("k", "v")
+	c.eventually(func() error {
+		return c.try(0, func(lead *testLead, guard engine.Guard) error {
+			best, others = lead.node, c.others(lead.node)
+			c.isolate(raftPath, best)
+			lead.Commit(guard, put("k", "never committed"))
+			c.stop(others...)
+			return nil
+		})
+	})
+	best.stop()
+	c.start(c.nodes...)
+	for _, n := range others {
+		n.awaitState(cluster.Running)
+		if floor := n.engine.Load().running(0).log.Floor(); !n.hosted(0).Log.Before(floor) {
+			t.Fatalf("%+v is not below its floor %v", n.hosted(0), floor)
+		}
+	}
+	best.stop()
+	best.wipe()
+	c.isolate("")
+	best.start()
+	c.want(0, "k", "v")
+}
+
+// A replica that is the only voter of its outdated list needs no message to win.
+func TestAnOldDiskDoesNotElectItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 1)
+	c.start(c.nodes...)
+	n := c.write(0, "k", "old")
+	n.stop()
+	rollBack := n.backUp()
+	c.config.Replicas = 3
+	n.start()
+	c.settle(3)
+	c.write(0, "k", "acknowledged")
+	n.stop()
+	rollBack()
+	c.isolate(raftPath, n)
+	n.start()
+	n.awaitState(cluster.Running)
+	old := n.hosted(0).Log
+	c.eventually(func() error {
+		if status := n.hosted(0); old.Before(status.Log) {
+			t.Fatalf("it has written entries of its own: %+v", status)
+		} else if status.State == cluster.Running {
+			return errors.New("it has not stood for election")
+		}
+		return nil
+	})
+	c.isolate("")
+	n.awaitRow("k", "acknowledged")
 }
 
 func TestForceStart(t *testing.T) {

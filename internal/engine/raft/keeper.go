@@ -70,6 +70,7 @@ func (k *keeper) enter(next phase) {
 }
 
 func (k *keeper) status() (status cluster.Replica) {
+	heard := k.members().Version
 	now := k.phase.Load()
 	if now.disk != nil {
 		status = now.disk.status()
@@ -77,7 +78,7 @@ func (k *keeper) status() (status cluster.Replica) {
 	if now.replica != nil {
 		now.replica.describe(&status)
 	}
-	status.ID, status.State, status.Why = now.id, now.state, now.why
+	status.ID, status.State, status.Why, status.Heard = now.id, now.state, now.why, heard
 	return status
 }
 

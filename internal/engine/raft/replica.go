@@ -114,8 +114,12 @@ func (r *replica) stop() error {
 }
 
 // allow enforces the floor: the replica neither hears nor sends a request for
-// votes on behalf of a log that may lack what it once acknowledged.
+// votes on behalf of a log that may lack what it once acknowledged. It
+// also sends nothing to a removed replica, which a muster counts on.
 func (r *replica) allow(m *pb.Message) bool {
+	if m.To != r.id && r.k.members().Removed(m.To) {
+		return false
+	}
 	switch m.Type {
 	case pb.RequestVote, pb.RequestPreVote:
 		return !cluster.Position{Term: m.LogTerm, Index: m.LogIndex}.Before(r.log.Floor())

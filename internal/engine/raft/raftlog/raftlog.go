@@ -164,7 +164,7 @@ func (l *Log) Status() cluster.Replica {
 	defer l.mu.Unlock()
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: l.end, Commit: l.state.Commit,
-		Version: l.roll.members.Version, Promoting: l.roll.promoting(),
+		Version: l.roll.members.Version, Promoting: l.roll.promoting(), Learner: l.roll.members.Learners[l.opts.ID] != "",
 	}
 }
 
