@@ -9,7 +9,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build bench-peers demo demo-vm torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: build bench-peers demo demo-vm torture race-torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -46,8 +46,8 @@ bench-peers: build system-packages ## Measure both engines and plain PostgreSQL 
 	go build -C peers -o ../bin/peers .
 	bin/peers -stores $(STORES) -bench '--layers $(LAYERS) $(BENCH)' $(PEERS) $(addprefix containerd:,$(CONTAINERD_LAYERS))
 
-model: ## Check the protocol's models exhaustively; V=1 prints the traces
-	go test $(if $(V),-v) ./model
+model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
+	go test $(if $(V),-v) -timeout 0 ./model $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, on loop devices (needs root and e2fsprogs)
 	go test -tags powercut -count=1 -v -run PowerCut ./internal/store/localstore
@@ -86,8 +86,10 @@ torture: $(addprefix torture-,1 2 3 4 5 6 7 8) ## Break clusters under load for 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
 
-hardship: ## Test full disks, overload, pauses and wild callers on real processes, and torture with the race detector (needs root and 8 cores)
+hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
+
+race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
 
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md

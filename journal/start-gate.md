@@ -43,7 +43,7 @@ again. Without the change of leader, Dragonboat panics with `invalid commitTo`.
   knows that it is one. Without that, the floor would have to come from replicas that may not stand for
   election, and a power cut could leave a shard with no possible leader.
 - A replica that is alone in its outdated list needs no messages to elect itself. The log refuses to
-  record that vote. No test reaches this.
+  record that vote (`TestAnOldDiskDoesNotElectItself`).
 
 **Forgotten votes with five replicas.** The guess was to jump the term far ahead. It is not needed. Say
 the absent X holds our forgotten vote for term U. If a member of the majority that vouched has seen U,
@@ -66,5 +66,36 @@ those tests failed, three of them by reading the old value. With the wait taken 
 `make mutants` repeats one such removal. `TestFaultsUnderLoad` stops any number of nodes under load and
 spoils one's disk: seeds 2 to 7, of 20 rounds each, lost nothing, with three and five replicas.
 
-The argument for forgotten votes is on paper. Its test checks the pass and the refusal, and does not stage
-a double vote. The floor has not been model-checked.
+## The model, and two holes
+
+A reviewer who had not written the gate modelled it (`model/gate.go`). With a fixed list of three or five
+the argument above holds, within the model's bounds, and needs no jump of the term. It missed two things,
+both around a change of members. Neither was staged on real disks, as each needs several messages to be
+late in just the right way. The model reproduces them, and unit tests check the new rules.
+
+**A removed replica could still count what another had forgotten.** This lost a write. Every
+replacement passes through it, since it ends by going from four voters to three.
+
+1. D's removal from A, B, C, D is committed. D has the entry, but does not know that it is committed.
+2. D stands, two terms ahead of A and C. B votes for it, and loses its disk.
+3. B musters. D is no voter, so it is not asked, and nobody reports its term.
+4. D's request reaches A. With B's forgotten vote, that is three of four.
+5. C stands in the same term. With B's new vote, that is two of three.
+
+The two majorities meet only in B. The same goes for an entry that B acknowledged to D (`removedMayLead`).
+Asking D is no cure, because it is usually removed for being dead. Nor is a jump of the term, by reasoning:
+D's own term may come from the same jump. Now nothing is sent to a replica that is known to be removed, and
+a muster waits until every voter reports that it knows the list. The filter is on what goes out, since a
+request that has been let in may wait in a queue and be granted later.
+
+**A floor could come from a replica that may not stand.** N's promotion is committed, and N does not know
+it. A new leader's first entry reaches only N, and then that leader loses it. N has the best log, so that
+is the floor, and N takes itself for a learner. Nobody can be elected, and `force-start` declines, as the
+muster succeeds. Now a learner's log sets no floor (`floorFromALearner`).
+
+The model also made two assumptions explicit, which `docs/replication.md` now states. One is that the old
+list's voters need not all have lost their disks to be misled: one that never heard of the change counts
+too. The other is that a leader which a whole majority has forgotten stays forgotten.
+
+Its first version cried wolf, by asking of an entry committed only through a later one that every leader
+of a higher term have it. That is figure 8 of the Raft paper.

@@ -42,6 +42,9 @@ func Check(model, changed string) Result {
 	case "horizon":
 		return explore(horizon{lag: window}, horizonNext, horizonClean)
 	}
+	if sh, ok := shapes[model]; ok {
+		return explore(sh.start(), sh.next, sh.clean)
+	}
 	panic("no model is called " + model)
 }
 

@@ -6,6 +6,7 @@
 package model
 
 import (
+	"flag"
 	"strings"
 	"testing"
 )
@@ -63,10 +64,45 @@ var cases = []struct {
 	{"horizon", "allClientsWild", "a young token expired", 0},
 	{"horizon", "rightClientsOnlyTry", "a young token expired", 0},
 	{"horizon", "followsWallClockBack", "executed twice", 0},
+	{"gate3", "", "", 171820},
+	{"gate3", "noFloor", lostWrite, 0},
+	{"gate3", "noTerm", lostWrite, 0},
+	{"gate3", "noWait", twoLeaders, 0},
+	{"gate3", "standsBelowFloor", lostWrite, 0},
+	{"gate3", "floorNeverFalls", "leak", 0},
+	{"gate3", "erasedLeaderReturns", twoLeaders, 0},
+	{"gate3busy", "", "", 113040},
+	{"gate3busy", "noBarrier", lostWrite, 0},
+	{"gate5", "", "", 388406},
+	{"gate5", "noFloor", lostWrite, 0},
+	{"gate5", "noTerm", twoLeaders, 0},
+	{"gate5", "noWait", twoLeaders, 0},
+	{"gate1to2", "", "", 33392},
+	{"gate1to2", "standsBelowFloor", lostWrite, 0},
+	{"gate1to2", "ownListOnly", lostWrite, 0},
+	{"gate1to2", "oldListForgets", lostWrite, 0},
+	{"gate3to4", "", "", 928151},
+	{"gate3to4", "promotedNotAsked", twoLeaders, 0},
+	{"gate3to4", "floorFromALearner", "leak", 0},
+	{"gate4to3", "", "", 1363132},
+	{"gate4to3", "removedIsHeard", twoLeaders, 0},
+	{"gate4to3", "removedMayLead", lostWrite, 0},
+	{"large3", "", "", 2371475},
+	{"large3slow", "", "", 1291345},
+	{"large5", "", "", 6279625},
+	{"large5terms", "", "", 1869140},
+	{"large3to4", "", "", 3358443},
+	{"large4to3", "", "", 5289630},
+	{"large4to5", "", "", 6095209},
 }
+
+var large = flag.Bool("large", false, "also explore the models that take minutes and gigabytes")
 
 func TestModels(t *testing.T) {
 	for _, c := range cases {
+		if strings.HasPrefix(c.model, "large") && !*large {
+			continue
+		}
 		t.Run(strings.TrimSuffix(c.model+"/"+c.variant, "/"), func(t *testing.T) {
 			got := Check(c.model, c.variant)
 			t.Logf("%d states. %s %s", got.States, got.Violation, got.Trace)

@@ -28,7 +28,7 @@ func tune(opts *pebble.Options) {
 	opts.Experimental.TombstoneDenseCompactionThreshold = -1
 
 	// A node's replicas fill at the same rate, and would all flush at once.
-	opts.MemTableSize -= rand.N(opts.MemTableSize * 2 / 5)
+	opts.MemTableSize -= rand.N(opts.MemTableSize*2/5 + 1)
 	opts.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
 	opts.TargetByteDeletionRate = 16 << 20
 

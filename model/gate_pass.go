@@ -1,0 +1,141 @@
+package model
+
+import "slices"
+
+// stop sends a replica to the gate with its own disk, an empty one, or any
+// older log. That is more than a real rollback can do.
+func (sh shape) stop(s gate, i int, emit step[gate]) {
+	if s.restarts == sh.restarts {
+		return
+	}
+	r := &s.replicas[i]
+	s.restarts++
+	r.restart, r.runs, r.floor, r.shuns = s.restarts, 0, 0, false
+	emit("restart", 0, false, s, "")
+
+	logs := []entries{0}
+	for k, c := range s.campaigns {
+		if c.elected {
+			logs = append(logs, c.log, c.log|2<<(2*k))
+		}
+	}
+	for _, log := range logs {
+		n := s
+		old := &n.replicas[i]
+		old.log, old.term, old.knows = log, s.position(log)/2, log&s.informed != 0
+		if s.position(log) <= s.position(r.log) && (log == r.log || s.written(log)) && sh.survives(&n) {
+			emit("forget", 0, false, n, "")
+		}
+	}
+}
+
+// written reports whether a log is known to have existed.
+func (s *gate) written(log entries) bool {
+	seen := s.committed
+	for i := range s.replicas {
+		seen |= s.replicas[i].log
+	}
+	for _, c := range s.campaigns {
+		seen |= c.log
+	}
+	return log&^seen == 0
+}
+
+// survives is the gate's assumption: some voter's disk has all that is
+// committed, and some voter of the old list still knows of a change.
+func (sh shape) survives(s *gate) bool {
+	changed, all := s.committed&s.changes, s.replicas[:sh.replicas]
+	return slices.ContainsFunc(all, func(r replica) bool {
+		return sh.votes(r, changed != 0) && sh.votes(r, r.knows) && s.committed&^r.log == 0
+	}) &&
+		(is("oldListForgets") || slices.ContainsFunc(all, func(r replica) bool { return sh.votes(r, false) && changed&^r.log == 0 }))
+}
+
+// vouch lets a replica in once an entry written after its stop is committed,
+// and then one of a later term.
+func (sh shape) vouch(s gate, i int, emit step[gate]) {
+	first := s.replicas[i].barrier & s.counted
+	if is("noBarrier") {
+		first = 1
+	}
+	for k, c := range s.campaigns {
+		if n := s; first != 0 && s.counted&(1<<(2*k)) != 0 && c.term > s.position(first&-first)/2 {
+			n.admit(i, pass{c.term, 2 * c.term})
+			emit("vouch", k, false, n, "")
+		}
+	}
+}
+
+// muster lets a replica in by the old list or the new. For one that runs, it
+// only lowers a floor whose log is lost.
+func (sh shape) muster(s gate, i int, emit step[gate]) {
+	me := s.replicas[i]
+	if me.restart == 0 && (me.floor == 0 || is("floorNeverFalls")) {
+		return
+	}
+	if sh.oneByOne && me.restart != 0 {
+		sh.askOne(s, i, emit)
+		return
+	}
+	for _, newList := range []bool{false, true} {
+		n := s
+		p, ok := sh.askAll(&n, i, newList)
+		if ok && me.restart != 0 {
+			n.admit(i, p)
+			emit("muster", 0, true, n, "")
+		} else if n.replicas[i].floor = p.floor; ok && p.floor < me.floor {
+			emit("lowerFloor", 0, true, n, "")
+		}
+	}
+}
+
+// askAll asks no more replicas than the rules demand, and fails if one of them
+// knows a later list.
+func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
+	all := s.replicas[:sh.replicas]
+	promoting := sh.change > 0 && !is("promotedNotAsked") && slices.ContainsFunc(all, func(r replica) bool { return !r.odd && r.log&s.changes != 0 })
+	for j, r := range all {
+		voter := sh.votes(r, newList)
+		if j != i && !voter && !(r.odd && promoting) || is("noWait") && j == len(all)-1 && j != i {
+			continue
+		}
+		if !newList && (r.knows || r.shuns) && !is("ownListOnly") {
+			return p, false
+		}
+		if p.term = max(p.term, r.term+1); voter && (sh.votes(r, r.knows) || is("floorFromALearner")) {
+			p.floor = max(p.floor, s.position(r.log))
+			all[j].shuns = newList && sh.change < 0 && !is("removedIsHeard")
+		}
+	}
+	return p, !newList || s.committed&s.changes != 0
+}
+
+func (sh shape) askOne(s gate, i int, emit step[gate]) {
+	number, all := s.replicas[i].restart-1, true
+	for j, r := range s.replicas[:sh.replicas] {
+		if n := s; r.told&(1<<number) == 0 {
+			p := &n.musters[number]
+			p.term, p.floor = max(p.term, r.term+1), max(p.floor, s.position(r.log))
+			n.replicas[j].told, all = r.told|1<<number, false
+			emit("tell", int(number), true, n, "")
+		}
+	}
+	if all {
+		s.admit(i, s.musters[number])
+		emit("muster", int(number), true, s, "")
+	}
+}
+
+func (s *gate) admit(i int, p pass) {
+	r := &s.replicas[i]
+	for j := range s.replicas {
+		s.replicas[j].told &^= 1 << (r.restart - 1)
+	}
+	s.musters[r.restart-1], r.restart, r.barrier = pass{}, 0, 0
+	if !is("noFloor") {
+		r.floor = p.floor
+	}
+	if !is("noTerm") {
+		r.term = max(r.term, p.term)
+	}
+}
