@@ -133,6 +133,35 @@ func TestSwallowedRequestIsSentAgain(t *testing.T) {
 	wantCut(t, f, c, "no reply in time", func(r request) bool { return r.name == "Pin" })
 }
 
+// The tests above give up during the second try. Here it must succeed, and at the right node.
+func TestACallThatWasCutShortIsFinished(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hangs  func(*fake, request) bool
+		second []int // the nodes that may get the second try
+	}{
+		"frozen":    {func(_ *fake, r request) bool { return r.node == 0 }, []int{1, 2}},
+		"swallowed": {func(f *fake, r request) bool { return r.name == "Pin" && f.count("Pin") == 1 }, []int{1, 2}},
+		"deposed": {func(f *fake, r request) bool {
+			if r.name == "Pin" {
+				f.with(func() { f.leader = 2 })
+			}
+			return r.name == "Pin" && f.count("Pin") == 1
+		}, []int{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, _, host := start(t)
+			f.inject(func(r request) bool { return c.hangs(f, r) && r.hang() })
+			_, err := host.Pin(patient(t), snapshot)
+			check(t, err)
+			if got := f.where("Pin"); len(got) != 2 || got[0] != 0 || !slices.Contains(c.second, got[1]) {
+				t.Fatalf("pins went to nodes %v", got)
+			}
+		})
+	}
+}
+
 func TestSlowClusterGetsNoRepeats(t *testing.T) {
 	t.Parallel()
 	for name, slow := range map[string]func(request) bool{

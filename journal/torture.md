@@ -27,6 +27,7 @@ Judging a record of 252,000 attempts took 5 s and 245 MB.
 | T1 | Seeds 12 to 15, 5 minutes each, on a saturated disk | The local store exited with "too many open files". Its shared `syncfs` waited for other programs' dirty pages, no PUT finished for 90 s, and each abandoned PUT kept its socket and file. |
 | T2 | Seed 14, `--replicas 5 --spares 3 --rate 80 --gap 2s` | With fewer nodes than the wanted replicas, a voter that was lost for good was never removed. The shard stayed at three live voters of four, where any restart would stop it. |
 | T3 | `TestFailoverDuringMarkAndSweep` (seed 1), with the race detector on two busy cores | Each full mark queued all garbage again. With a sweep slower than the marks, the queue grew to 90,842 proposals for 3,156 layers, deletion fell to about 9 a second, and the audit failed. |
+| T4 | Seed 31, `--duration 60s --gap 2s --faults lose-messages,repeat-messages,delay-messages,lag,kill,freeze,partition`, at load 77 | Three minutes after healing, a follower 2,700 entries behind had not gained one, and its shard had gone from term 15 to 102. At each of its heartbeats the leader read the whole backlog from its log, which took 96 ms when timed afterwards, twice a heartbeat. It fell silent and was deposed before it had found where the logs parted. Reads now stop after 10 ms. Started from that run's disks on one core, the follower had not moved after 15 s without the fix, and had caught up in 12 s with it. An engine test with 30,000 batched entries did not show it. |
 
 All three were fixed in the system, and then run again with the same options:
 
@@ -48,3 +49,30 @@ One first attempt with the race detector, on two cores of a machine at load 150,
 **Seed 3 at 4d65c0f: a store could not restart**, because an outgoing connection had taken its port.
 A local cluster picked "free" ports below 32768 to stay clear of those, and that machine's range for
 outgoing connections began at 16384. It now reads the range from the kernel. No answer was wrong.
+
+## The review of changed tests
+
+By a reviewer who wrote neither the tests nor the changes.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulation's oracle exempts the robbed layer (54353c2) | Yes. Seed 98468 fails with the old oracle and passes with the new. The layer is sealed, so aborting its leftover upload is right. | Yes. Only a sealed layer is robbed, and a DELETE for it still fails the run. |
+| The operator's host, more shards and stores (10d954c; correction 1) | Yes, it checked less than it said. | Stricter. A new shard that never serves fails the recovery. |
+| Time limits and concurrency in the audit (1cd9bf8, 0e54fcc) | Yes, by reading: one call to a lost machine could use up the whole patience. | Yes. The same calls are made, the overall limits are the same, and a call that never succeeds is a violation. |
+| No race detector on torture in `make test` (6a7c4f2; correction 2) | No, only slow. | **Weaker**, as the run had moved behind a target that needs root. It is now `make race-torture`, which does not. `make test` still lacks it. |
+| `TestANodeJoinsBehindAProxy` speaks h2c (0539bcf) | Yes. Behind the old proxy the node never gets ready. That is a real demand on proxies, which no document stated; `docs/replication.md` now does. | Yes, the assertions are the same. |
+| The SDK's frozen, deposed and swallowed tests (d0fb0c6) | By their author's account two could not fail, because the third rule rescued the call. The new ones do fail without their rule. | **Weaker** in two ways: the call no longer had to succeed, nor to go to the new leader. `TestACallThatWasCutShortIsFinished` restores both. |
+| Placement lets five voters fall to three (094807d) | It encoded the policy that T2 showed to be wrong. | Yes: no working voter may go, and the full number must be reached in the end. It now also requires that no lost voter is left. |
+
+## The trunk
+
+Once calls between nodes shared a stream, the proxy could no longer lose, repeat or delay them. It now reads the trunk's frames. A late or repeated call is delivered on a trunk of its own, so it outlives its sender's. A lost one gets an empty reply, or one time in twenty breaks its trunk. Plain calls are still made while a trunk is dialled, and by two thirds of the workload's attempts. `TestCallsSuffer` shows each mishap on both ways.
+
+The trunk's first unit tests failed on these, which are all fixed:
+
+- A panic in a handler ended the process, where `net/http` survives it.
+- A call went on at the node after its caller had given up. So the SDK's retries would have added to an overload, and not replaced one another.
+- A connection that a proxy accepted and then dropped or ignored was used, and failed its calls, in place of the plain way.
+- A dead trunk was not noticed if its callers gave up between two ticks.
+
+By reading: an error that quoted a large request ended the trunk for all its calls, and trunks outlived the node's server. The same review found that a pin's chain, read outside the order, came back empty and without an error if its head had become a stray meanwhile.

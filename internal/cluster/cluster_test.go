@@ -125,7 +125,8 @@ func (f *fleet) settle(t *testing.T) (added int) {
 	f.wantEven(t, "replicas", f.loads())
 	live := len(f.spares(Members{}, nil))
 	for shard, members := range f.Members {
-		if len(members.Voters) != min(f.replicas, live) {
+		lost := slices.ContainsFunc(slices.Collect(maps.Values(members.Voters)), func(url string) bool { return !f.Nodes[url].Live })
+		if lost || len(members.Voters) != min(f.replicas, live) {
 			t.Errorf("with %d live nodes, shard %d has %+v", live, shard, members)
 		}
 	}
