@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,9 +56,7 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 		}
 		defer os.Remove(file.Name())
 		staged = append(staged, file.Name())
-		if err = fill(ctx, chain, file, m.Size, m.Pieces(0, m.Size), advance); err == nil {
-			err = file.Sync()
-		}
+		err = synced(file, func() error { return fill(ctx, chain, file, m.Size, m.Pieces(0, m.Size), advance) })
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("restoring %s: %w", m.Name, err)
 		}
@@ -88,6 +88,25 @@ func noSuchFile(chain *layer.Chain, name string) error {
 		names = append(names, m.Name)
 	}
 	return fmt.Errorf("%s: %w in the snapshot, which has: %s", name, fs.ErrNotExist, strings.Join(names, ", "))
+}
+
+// synced makes what write does durable. It also syncs meanwhile, so that the
+// disk works while the network does.
+func synced(file *os.File, write func() error) error {
+	written := make(chan error)
+	go func() { written <- write() }()
+	var failed error // a sync reports a failure only once
+	for {
+		select {
+		case err := <-written:
+			if err = cmp.Or(err, failed); err != nil {
+				return err
+			}
+			return file.Sync()
+		case <-time.After(100 * time.Millisecond):
+			failed = cmp.Or(failed, file.Sync())
+		}
+	}
 }
 
 func syncDir(path string) error {

@@ -11,7 +11,7 @@ Syncing after versitygw's PUT is not enough. The file gets its name first, so a 
 for it in between, and a power cut can leave a file with the right size and checksum attribute but not the
 bytes. The posix backend's one hook runs before it writes the checksum.
 
-So versitygw keeps the protocol, the listing walk and multipart bookkeeping, and `files.go` writes, reads and
+So versitygw keeps the protocol and the listing walk, and `files.go` writes, reads and
 deletes objects itself: sync, then name, then sync, with the key locked for the last two.
 
 ## How to sync
@@ -71,7 +71,8 @@ bounded, and get 503 beyond that. Connections are bounded by the descriptors the
 - **Remove empty directories.** There are 32 for each shard, and without removal there is no race with a PUT or LIST.
 - **Call `syncfs` at start**, to cover names that a killed run had not synced. It would make each start wait for other
   programs. Each directory is synced when it is first used instead.
-- **Complete multipart uploads, copy objects or keep bucket policies.** Tidemark uses none. They answer "not implemented".
+- **Copy objects or keep bucket policies.** Tidemark uses neither. They answer "not implemented".
+- **Sync the parts of a multipart upload.** Only its completion vouches for anything ([multipart.md](multipart.md)).
 
 ## How we know
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"io"
+	"sync"
 )
 
 // A packer turns one share of a file into extents and chunks.
@@ -27,6 +28,11 @@ type filling struct {
 }
 
 var zeroBlock [BlockSize]byte
+
+// A frame has room for a chunk that zstd makes longer.
+type frame [ChunkSize + BlockSize]byte
+
+var frameBuffers = sync.Pool{New: func() any { return new(frame) }}
 
 func (p *packer) run(share []extent) (err error) {
 	read, data := chunkBuffers.Get().(*[ChunkSize]byte), chunkBuffers.Get().(*[ChunkSize]byte)
@@ -106,8 +112,8 @@ func (p *packer) flush(f *filling) (err error) {
 	if len(f.data) == 0 {
 		return nil
 	}
-	buf := chunkBuffers.Get().(*[ChunkSize]byte)
-	defer chunkBuffers.Put(buf)
+	buf := frameBuffers.Get().(*frame)
+	defer frameBuffers.Put(buf)
 	c := Chunk{Size: int64(len(f.data))}
 	c.sum = sumOf(f.sums[int64(len(f.sums))-c.sumsSize():])
 	s := segment{size: c.Size, in: p.in, blocks: f.blocks}

@@ -37,7 +37,7 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 				return err
 			}
 			defer file.Close()
-			source, err := client.Scan(kind, file)
+			source, err := scan(ctx, kind, file)
 			if err != nil {
 				return err
 			}
@@ -48,6 +48,15 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 	r.asHolder(cmd)
 	cmd.Flags().StringVar(&parent, "parent", "", "the `LAYER` to build on; none starts a new chain")
 	root.AddCommand(cmd)
+}
+
+// scan keeps a file in one piece if it can, so that the layer's checksum is the file's.
+func scan(ctx context.Context, kind string, file *os.File) (client.Source, error) {
+	const largestPut = 5 << 30
+	if info, err := file.Stat(); err == nil && info.Size() > largestPut {
+		return client.Split(ctx, kind, file, info.Size())
+	}
+	return client.Scan(kind, file)
 }
 
 func addLayers(ctx context.Context, r *remote, parent string, sources []client.Source) error {
