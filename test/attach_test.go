@@ -142,6 +142,7 @@ func attachSockets(w *world) {
 	w.wantText(w.cli(1, "attach", a.snapshot, socket), "address already in use")
 	w.check(a.cmd.Process.Kill())
 	a.ends(-1)
+	a.snapshot = a.chain[2].Id // its head will do
 	w.run(a.start(socket).compare(), identical)
 	a.interrupt()
 }

@@ -29,7 +29,7 @@ type attachment struct {
 func init() {
 	var a attachment
 	cmd := &cobra.Command{
-		Use:   "attach SNAPSHOT [NAME...]",
+		Use:   "attach SNAPSHOT|LAYER [NAME...]",
 		Short: "Serve a snapshot's files over NBD, fetching blocks as they are read",
 		Long: `Attach pins a snapshot, and serves its files, or the named ones, as read-only
 NBD exports. Once they are ready it prints the URI of each. For a disk that a VM
@@ -39,6 +39,10 @@ The hold lasts until Ctrl-C, even if the snapshot is deleted. While the store is
 away, reads wait. If the holder is fenced, attach ends with exit code 4 at the
 first read that finds its bytes gone. --timeout bounds only the start.
 
+If attach is killed, a later command on this machine releases its hold. For a VM
+that must outlive that, also take a hold with tidemark pin. A new attach can
+then name that hold's layer, even once the snapshot is deleted.
+
 NBD has no authentication. By default the socket is in a new directory that
 only you can enter.`,
 		Example: `  tidemark attach $SNAPSHOT disk --socket /run/vm1/nbd &
@@ -46,11 +50,7 @@ only you can enter.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	a.remote = newRemote(cmd, briefly, func(ctx context.Context, _ *remote, args []string) error {
-		host, err := a.ownHost(ctx)
-		if err != nil {
-			return err
-		}
-		hold, err := host.Pin(ctx, args[0])
+		hold, err := a.pin(ctx, args[0])
 		if err != nil {
 			return err
 		}
