@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -50,6 +51,8 @@ only you can enter.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	a.remote = newRemote(cmd, briefly, func(ctx context.Context, _ *remote, args []string) error {
+		// The heap is mostly the cache, which Go's default would let double.
+		debug.SetGCPercent(25)
 		hold, err := a.pin(ctx, args[0])
 		if err != nil {
 			return err
@@ -66,7 +69,7 @@ only you can enter.`,
 	a.holdsWhileRunning(cmd)
 	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
 	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
-	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", lazy.DefaultCache>>20, "how much to keep in memory")
+	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", lazy.DefaultCache>>20, "how much of what was read to keep in memory")
 	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
 	root.AddCommand(cmd)
 }
