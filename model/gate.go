@@ -72,19 +72,20 @@ type shape struct {
 }
 
 var shapes = map[string]shape{
-	"gate3":       {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"gate3busy":   {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
-	"gate5":       {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
-	"gate1to2":    {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
-	"gate3to4":    {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
-	"gate4to3":    {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
-	"large3":      {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
-	"large3slow":  {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
-	"large5":      {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"large5terms": {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
-	"large3to4":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
-	"large4to3":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
-	"large4to5":   {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"gate3":          {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"gate3busy":      {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
+	"gate5":          {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
+	"gate1to2":       {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
+	"gate3to4":       {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
+	"gate4to3":       {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"large3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
+	"large3slow":     {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
+	"large5":         {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"large5terms":    {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
+	"large3to4":      {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
+	"large3to4terms": {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"large4to3":      {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
+	"large4to5":      {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
 }
 
 // start has a leader whose first entry is on every disk.

@@ -81,8 +81,7 @@ var cases = []struct {
 	{"gate1to2", "standsBelowFloor", lostWrite, 0},
 	{"gate1to2", "ownListOnly", lostWrite, 0},
 	{"gate1to2", "oldListForgets", lostWrite, 0},
-	{"gate3to4", "", "", 928151},
-	{"gate3to4", "promotedNotAsked", twoLeaders, 0},
+	{"gate3to4", "", "", 190855},
 	{"gate3to4", "floorFromALearner", "leak", 0},
 	{"gate4to3", "", "", 1363132},
 	{"gate4to3", "removedIsHeard", twoLeaders, 0},
@@ -92,6 +91,8 @@ var cases = []struct {
 	{"large5", "", "", 6279625},
 	{"large5terms", "", "", 1869140},
 	{"large3to4", "", "", 3358443},
+	{"large3to4terms", "", "", 928151},
+	{"large3to4terms", "promotedNotAsked", twoLeaders, 0},
 	{"large4to3", "", "", 5289630},
 	{"large4to5", "", "", 6095209},
 }
