@@ -55,6 +55,7 @@ func TestHostsAndUsers(t *testing.T) {
 		{"Names", cliNames},
 		{"Prune", cliPrune},
 		{"KilledHostAgent", killedHostAgent},
+		{"LeaderDiesWhileFencing", leaderDiesWhileFencing},
 		{"NamesUnderFire", namesUnderFire},
 	})
 }

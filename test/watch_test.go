@@ -2,10 +2,13 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -114,4 +117,49 @@ func TestFenceAgent(t *testing.T) {
 		}
 	}
 	w.expect(slices.Equal(slices.Compact(runs()), []string{"victim"}), runs())
+}
+
+// leaderDiesWhileFencing kills shard 0's leader amid fences that nobody sends
+// again. Each that was recorded must be finished on every shard all the same.
+func leaderDiesWhileFencing(w *world) {
+	roots := w.publishOnEveryShard()
+	hosts := make([]*client.Host, 60)
+	for i := range hosts {
+		hosts[i] = w.register("fenced", fmt.Sprintf("%02d", i))
+		for _, s := range roots {
+			_, err := hosts[i].Pin(w.ctx, s.Id)
+			w.check(err)
+		}
+	}
+	leader := w.leadingNode(0)
+	once := api.NewRepositoryServiceClient(http.DefaultClient, leader.URL)
+	acknowledged := make([]bool, len(hosts))
+	var kill sync.Once
+	var callers sync.WaitGroup
+	for i, host := range hosts[:len(hosts)-1] { // the last is never fenced
+		callers.Go(func() {
+			_, err := once.FenceHost(w.ctx, &api.FenceHostRequest{Holder: host.ID()})
+			acknowledged[i] = err == nil
+			kill.Do(leader.Kill)
+		})
+	}
+	callers.Wait()
+	w.restart(leader)
+	unfinished := 0
+	for i, h := range ask(w, w.sdk.Raw().ListHolders, &api.ListHoldersRequest{Host: "fenced"}).Holders {
+		if !h.Fenced {
+			w.expect(!acknowledged[i], h)
+			continue // but its fence may have been relayed, and land at any time
+		}
+		eventually(w, "the holds have ended", func() bool { return len(w.holds(hosts[i])) == 0 })
+		for _, s := range roots {
+			_, err := hosts[i].Pin(w.ctx, s.Id)
+			w.wantError(err, api.HolderFenced)
+		}
+		if !acknowledged[i] {
+			unfinished++
+		}
+	}
+	w.Log(unfinished, "fences were recorded and not acknowledged")
+	w.expect(len(w.holds(hosts[len(hosts)-1])) == len(roots), "a bystander to lose holds")
 }

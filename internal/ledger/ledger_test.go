@@ -119,8 +119,10 @@ func TestAFailedSyncIsNotForgotten(t *testing.T) {
 	l := open(t, path)
 	l.Set("a", []byte("1"))
 	l.sync = func(f *os.File) error { return errors.Join(f.Truncate(0), errors.New("no space")) }
-	if l.Sync() == nil || l.Sync() == nil {
-		t.Fatal("Sync hid a failure")
+	for range 2 {
+		if l.Sync() == nil {
+			t.Fatal("Sync hid a failure")
+		}
 	}
 	l.sync = (*os.File).Sync
 	check(t, errors.Join(l.Sync(), l.Close()))
