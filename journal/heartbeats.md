@@ -1,0 +1,47 @@
+# Heartbeats, suspects and the fence agent
+
+## The problem
+
+20,000 hosts at one heartbeat every 10 s are 2,000 calls a second, on the shard that also has the holders and the fences. And the mistake is not symmetric: a late suspect costs storage, while a wrong one may get a healthy host powered off.
+
+## What is stored
+
+| Option | Why not |
+|---|---|
+| Each heartbeat, in the log | 2,000 replicated writes a second for ever, of times from a clock that may be wild. |
+| Nothing | A host that dies just before a failover is never heard by the new leader, so it looks like one that sends none, and is never fenced. |
+| Each node hears for itself | Suspicion would then need the nodes to agree. |
+| **Only the changes: first heard, suspect, heard again** | Chosen. The times stay in the leader's memory, on its monotonic clock. |
+
+Only the last was built. Measured with 20,000 holders from one client, on three nodes with one shard, twice, on a 32-core machine with a load average between 70 and 210:
+
+| | Entries in shard 0's log, a second | Cores used by its leader |
+|---|---|---|
+| No heartbeats, 20 s | 9.4 and 10.2 | 0.11 and 0.11 |
+| The first heartbeat of all 20,000, 15 s | 199 and 158 | 1.0 and 0.9 |
+| Steady, about 2,200 a second, 40 s | 9.0 and 9.6 | 0.74 and 0.83 |
+
+So the log does not notice them. The leader does: about 300 µs of CPU for a heartbeat, which is more than was expected and was not profiled. They are plain HTTP requests; carrying them on a trunk is the first thing to try.
+
+Each run then killed the leader and stopped 100 holders. In the second, exactly those 100 became suspects, 60.4 s after the new leader began. In the first there was another election 49 s later, and no suspect by the end at 75 s. That is the price of keeping times in memory: leaders that change faster than `suspect_after` suspect nobody.
+
+## Whose fault is the silence?
+
+A new leader starts everyone's silence from nothing. That is not enough, because a leader can also keep its place while it hears nobody:
+
+- **It is paused,** perhaps with the whole cluster, and wakes to find every heartbeat old. So it looks at the holders once in each interval, after an empty commit, and a gap between two looks starts the silence again. During such a gap a heartbeat goes through a commit too, so a deposed leader cannot swallow it.
+- **The hosts cannot reach the cluster.** All that the leader sees is that most are silent. Merely waiting while that lasts would not do: when the first half are back, the other half would be suspects at once. So the silence starts again from the last look at which most were missing.
+
+Suspects are left out of that majority, which is why being one is stored. Otherwise dead holders that nobody has fenced would add up, and after a failover they would look like an outage for ever.
+
+The rule is wrong when most of a fleet really dies, and then an operator has to fence them. That seemed the right person for such a day.
+
+## The agent
+
+Nothing is written before it runs. The suspect's row is already the durable reason to run it, so a failover needs no recovery, and the agent must bear being run twice. `TestFenceAgent` kills the leader while the agent runs.
+
+A bound on concurrent runs alone would still walk through a cut-off rack in seconds, so there are rounds with a rest between them. Suspects take turns, or four broken BMCs would use up every round.
+
+The agent acts on a *host*, while a fence names one *life* of it. A host that reboots leaves a silent life behind, and the agent would power off the healthy new one five minutes later. So it is not run while the host has another life. For the same reason the CLI registers as `HOSTNAME/cli`: under the bare hostname, one `tidemark restore` would have looked like a newer life, and kept the agent from that host for good.
+
+A heartbeat that arrives while the agent runs does not stop the fence. If the agent then says that the host is off, it is.
