@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -135,6 +136,7 @@ func fill(ctx context.Context, chain *layer.Chain, file *os.File, size int64, pi
 	if err := file.Truncate(size); err != nil {
 		return err
 	}
+	var writing sync.Mutex // the kernel would take writes in turn too, but spin while it waits
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	for b := range batches(pieces) {
@@ -143,6 +145,8 @@ func fill(ctx context.Context, chain *layer.Chain, file *os.File, size int64, pi
 		}
 		group.Go(func() error {
 			return chain.Read(reading, b.chunks, func(c *layer.Chunk, data []byte) error {
+				writing.Lock()
+				defer writing.Unlock()
 				for ; len(b.pieces) > 0 && b.pieces[0].Chunk == c; b.pieces = b.pieces[1:] {
 					p := b.pieces[0]
 					if _, err := file.WriteAt(data[p.Skip:][:p.Length], p.Offset); err != nil {

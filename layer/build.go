@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,12 +45,16 @@ type Scratch interface {
 type spool struct {
 	Scratch
 	end atomic.Int64
+	// The kernel takes writes to a file one at a time too, but spins while it waits.
+	writing sync.Mutex
 }
 
 func (s *spool) reserve(n int64) int64 { return s.end.Add(n) - n }
 
 func (s *spool) add(p []byte) (int64, error) {
 	at := s.reserve(int64(len(p)))
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	_, err := s.WriteAt(p, at)
 	return at, err
 }
