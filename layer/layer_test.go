@@ -161,6 +161,18 @@ func TestOnlyChangedBlocksAreStored(t *testing.T) {
 	}
 }
 
+// The parent's sum of a block that was cut is that of bytes which it no longer has.
+func TestABlockThatWasCutIsStoredAgain(t *testing.T) {
+	var s stack
+	data := noise(2 * BlockSize)
+	s.push(t, all(data, nil))
+	s.push(t, Input{Name: "f", Size: BlockSize + 100})
+	s.push(t, all(data, s.image(t)))
+	if !bytes.Equal(must(read(s.image(t), 0, 2*BlockSize)), data) {
+		t.Error("the bytes after the cut are lost")
+	}
+}
+
 func TestAllIndexesAreFetchedAtOnce(t *testing.T) {
 	var s stack
 	for range 60 {

@@ -25,6 +25,7 @@ func TestFiles(t *testing.T) {
 	play(t, 3, 2, []scenario{
 		{"PushAndRestore", pushAndRestore},
 		{"DeepChainsAndSquash", deepChains},
+		{"SquashOverACut", squashOverACut},
 		{"DamagedObjects", damagedObjects},
 		{"AFileChanges", aFileChanges},
 		{"NoRoom", noRoom},
@@ -180,6 +181,16 @@ func deepChains(w *world) {
 	w.wantFiles(flat, model)
 }
 
+// squashOverACut has a block that is partly the ancestor's, and partly zeros from above it.
+func squashOverACut(w *world) {
+	data := noise(3 * block)
+	base := w.cli(0, "push", "disk="+w.file(data))
+	cut := w.cli(0, "push", "--parent", base, "--diff", "disk="+w.sparse(block+100, nil))
+	grown := w.cli(0, "push", "--parent", cut, "--diff", "disk="+w.sparse(len(data), nil))
+	clear(data[block+100:])
+	w.wantFiles(w.cli(0, "squash", "--onto", base, grown), map[string][]byte{"disk": data})
+}
+
 func damagedObjects(w *world) {
 	want := map[string][]byte{"a": noise(block), "b": noise(1 << 20)}
 	snapshot := w.cli(0, "push", "a="+w.file(want["a"]), "b="+w.file(want["b"]))
@@ -259,13 +270,21 @@ func interrupted(w *world) {
 		w.wantError(err, context.Canceled)
 		w.wantNoTrace()
 	}
-	ctx, cancel := context.WithCancel(w.ctx)
 	hold, dir := w.pin(parent), w.TempDir()
-	_, err := files.Restore(ctx, hold, dir, files.RestoreOptions{Progress: during("restore", cancel)})
-	w.wantError(err, context.Canceled)
-	w.wantDir(dir, nil)
+	for _, early := range []bool{false, true} {
+		ctx, cancel := context.WithCancel(w.ctx)
+		defer cancel()
+		_, err := files.Restore(ctx, hold, dir, files.RestoreOptions{Progress: func(string, int64) func(int64) {
+			if early { // before any read, so that none fails
+				cancel()
+			}
+			return func(int64) { cancel() }
+		}})
+		w.wantError(err, context.Canceled)
+		w.wantDir(dir, nil)
+	}
 	w.check(hold.Release(w.ctx))
-	_, err = files.Restore(w.ctx, hold, dir, files.RestoreOptions{})
+	_, err := files.Restore(w.ctx, hold, dir, files.RestoreOptions{})
 	w.wantError(err, client.ErrReleased)
 
 	// Ctrl-C, while the store keeps the commands waiting with their holds.
