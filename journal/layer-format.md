@@ -40,7 +40,7 @@ and the snapshot is published corrupt. Modification times miss writes through `m
 
 ## What the profile showed
 
-For 1 GiB on ext4 and 32 cores, at a load average of about 20 to 25, two runs each:
+For 1 GiB on ext4 and 32 cores, at a load average of about 20 to 25, two runs each (the CPU is from the second):
 
 | | Pack | Hash | Upload | Restore | CPU, push and restore |
 |---|--:|--:|--:|--:|--:|
