@@ -51,6 +51,8 @@ const (
 	// PeerServiceRefuseHolderProcedure is the fully-qualified name of the PeerService's RefuseHolder
 	// RPC.
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
+	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
+	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
 	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
 	// RPC.
 	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
@@ -74,6 +76,7 @@ type PeerServiceClient interface {
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -133,6 +136,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
 			connect.WithClientOptions(opts...),
 		),
+		listHosts: connect.NewClient[ListHostsRequest, ListHostsResponse](
+			httpClient,
+			baseURL+PeerServiceListHostsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+			connect.WithClientOptions(opts...),
+		),
 		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
 			httpClient,
 			baseURL+PeerServiceStampSnapshotProcedure,
@@ -169,6 +178,7 @@ type peerServiceClient struct {
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
 	stampSnapshot      *connect.Client[Ticket, TicketResponse]
 	clearSnapshot      *connect.Client[Ticket, TicketResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -238,6 +248,15 @@ func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderR
 	return nil, err
 }
 
+// ListHosts calls tidemark.v1.PeerService.ListHosts.
+func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
+	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
 func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
 	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
@@ -283,6 +302,7 @@ type PeerServiceHandler interface {
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -338,6 +358,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListHostsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListHostsProcedure,
+		svc.ListHosts,
+		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceStampSnapshotProcedure,
 		svc.StampSnapshot,
@@ -378,6 +404,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceJoinShardHandler.ServeHTTP(w, r)
 		case PeerServiceRefuseHolderProcedure:
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
+		case PeerServiceListHostsProcedure:
+			peerServiceListHostsHandler.ServeHTTP(w, r)
 		case PeerServiceStampSnapshotProcedure:
 			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
@@ -421,6 +449,10 @@ func (UnimplementedPeerServiceHandler) JoinShard(context.Context, *JoinShardRequ
 
 func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RefuseHolder is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {

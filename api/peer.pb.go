@@ -515,6 +515,103 @@ func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
+// The host of each holder, in the order of their numbers. Shard 0 answers.
+type ListHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterHolder   uint32                 `protobuf:"varint,1,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHostsRequest) Reset() {
+	*x = ListHostsRequest{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHostsRequest) ProtoMessage() {}
+
+func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
+func (*ListHostsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListHostsRequest) GetAfterHolder() uint32 {
+	if x != nil {
+		return x.AfterHolder
+	}
+	return 0
+}
+
+type ListHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []string               `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHostsResponse) Reset() {
+	*x = ListHostsResponse{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHostsResponse) ProtoMessage() {}
+
+func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
+func (*ListHostsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListHostsResponse) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ListHostsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/name.go.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +623,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +635,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +648,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -576,7 +673,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +685,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +698,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -615,7 +712,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +724,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +737,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -667,7 +764,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +776,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +789,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -740,7 +837,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\"\x16\n" +
-	"\x14RefuseHolderResponse\"<\n" +
+	"\x14RefuseHolderResponse\"5\n" +
+	"\x10ListHostsRequest\x12!\n" +
+	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\"=\n" +
+	"\x11ListHostsResponse\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"<\n" +
 	"\x06Ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x10\n" +
@@ -750,7 +852,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xfd\x06\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc9\a\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -759,7 +861,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
-	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12A\n" +
+	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12A\n" +
 	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -777,7 +880,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
@@ -789,48 +892,52 @@ var file_peer_proto_goTypes = []any{
 	(*JoinShardResponse)(nil),         // 7: tidemark.v1.JoinShardResponse
 	(*RefuseHolderRequest)(nil),       // 8: tidemark.v1.RefuseHolderRequest
 	(*RefuseHolderResponse)(nil),      // 9: tidemark.v1.RefuseHolderResponse
-	(*Ticket)(nil),                    // 10: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 11: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 12: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 13: tidemark.v1.ListShardSnapshotsRequest
-	(*AddLayersRequest)(nil),          // 14: tidemark.v1.AddLayersRequest
-	(*ListHoldsRequest)(nil),          // 15: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 16: tidemark.v1.ListSnapshotsRequest
-	(*ReleaseRequest)(nil),            // 17: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 18: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 19: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 20: tidemark.v1.ReleaseResponse
-	(*ListHoldsResponse)(nil),         // 21: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 22: tidemark.v1.ListSnapshotsResponse
+	(*ListHostsRequest)(nil),          // 10: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 11: tidemark.v1.ListHostsResponse
+	(*Ticket)(nil),                    // 12: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 13: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 14: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 15: tidemark.v1.ListShardSnapshotsRequest
+	(*AddLayersRequest)(nil),          // 16: tidemark.v1.AddLayersRequest
+	(*ListHoldsRequest)(nil),          // 17: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 18: tidemark.v1.ListSnapshotsRequest
+	(*ReleaseRequest)(nil),            // 19: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 20: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 21: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 22: tidemark.v1.ReleaseResponse
+	(*ListHoldsResponse)(nil),         // 23: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 24: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	14, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	15, // 1: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	16, // 2: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	16, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	17, // 1: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	18, // 2: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
 	0,  // 3: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	1,  // 4: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
 	3,  // 5: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	17, // 6: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	19, // 6: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
 	4,  // 7: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
 	6,  // 8: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
 	8,  // 9: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	10, // 10: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	10, // 11: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	12, // 12: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	13, // 13: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	18, // 14: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 15: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	19, // 16: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	20, // 17: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 18: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 19: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	9,  // 20: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	11, // 21: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	11, // 22: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	21, // 23: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	22, // 24: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	14, // [14:25] is the sub-list for method output_type
-	3,  // [3:14] is the sub-list for method input_type
+	10, // 10: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	12, // 11: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	12, // 12: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	14, // 13: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	15, // 14: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	20, // 15: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 16: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	21, // 17: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	22, // 18: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 19: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 20: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	9,  // 21: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	11, // 22: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	13, // 23: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	13, // 24: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	23, // 25: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	24, // 26: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	15, // [15:27] is the sub-list for method output_type
+	3,  // [3:15] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -848,7 +955,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

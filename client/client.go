@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/certs"
 )
 
 // The errors that do not come from a node.
@@ -35,6 +36,9 @@ var (
 type Config struct {
 	// Nodes are the URLs of some of the cluster's nodes.
 	Nodes []string
+	// Credential is the path of a file from `tidemark certs issue`. It cannot
+	// be combined with NodeHTTP, which would have to present it.
+	Credential string
 	// NodeHTTP and StoreHTTP replace the default HTTP clients.
 	NodeHTTP, StoreHTTP *http.Client
 }
@@ -52,6 +56,16 @@ type Client struct {
 
 // New returns a Client. It does not wait for the cluster.
 func New(cfg Config) (*Client, error) {
+	if cfg.Credential != "" {
+		if cfg.NodeHTTP != nil {
+			return nil, errors.New("give Credential or NodeHTTP, not both")
+		}
+		credential, err := certs.Load(cfg.Credential)
+		if err != nil {
+			return nil, err
+		}
+		cfg.NodeHTTP = route.DefaultHTTP(credential.ClientTLS())
+	}
 	rpc, err := route.New(cfg.Nodes, cfg.NodeHTTP)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ func twoNodesAreLost(w *world) {
 		}
 	}
 	eventually(w, "the shard is seen to wait for both", func() bool {
-		status, _ := raft.StatusOf(w.ctx, survivor)
+		status, _ := raft.StatusOf(w.ctx, nil, survivor)
 		return slices.ContainsFunc(status.Stalled, func(o cluster.Override) bool { return len(o.Drop) == 2 })
 	})
 	w.wantText(w.cli(1, "force-start"), "starts from the log on "+survivor, "is lost for good", "nothing was changed")

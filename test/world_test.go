@@ -46,7 +46,7 @@ func enter(t *testing.T, cluster *local.Cluster) *world {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*patience)
 	w := &world{T: t, ctx: ctx, cluster: cluster, store: cluster.File().Store}
 	var err error
-	w.sdk, err = client.New(client.Config{Nodes: cluster.File().URLs()})
+	w.sdk, err = client.New(client.Config{Nodes: cluster.File().URLs(), Credential: cluster.Admin()})
 	w.check(err)
 	t.Cleanup(func() {
 		defer cancel()

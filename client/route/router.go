@@ -6,6 +6,7 @@ package route
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -116,7 +117,7 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 		return nil, errors.New("give the URL of at least one node")
 	}
 	if httpClient == nil {
-		httpClient = defaultHTTP()
+		httpClient = DefaultHTTP(nil)
 	}
 	r := &Router{http: httpClient, known: map[string]*node{}, leaders: map[int]*node{}}
 	for _, text := range nodes {
@@ -131,11 +132,12 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 	return r, nil
 }
 
-// defaultHTTP does not offer HTTP/2, which in Go takes over twice the CPU for
-// a small call (journal/sdk-retries.md).
-func defaultHTTP() *http.Client {
+// DefaultHTTP returns a client that is tuned for nodes. It does not offer HTTP/2,
+// which in Go takes over twice the CPU for a small call (journal/sdk-retries.md).
+func DefaultHTTP(c *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext:         socket.Dialer(3 * time.Second).DialContext,
+		TLSClientConfig:     c,
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8 * laneWidth,

@@ -29,7 +29,7 @@ they are off: cut off but running, they could go on as a second repository.`,
 	}
 	only := cmd.Flags().IntSlice("shard", nil, "start only this shard; repeat it to name more (default all that wait)")
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		status, err := firstStatus(ctx, r.nodes)
+		status, err := r.firstStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ they are off: cut off but running, they could go on as a second repository.`,
 		}
 		return r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
 			for _, o := range stalled {
-				if err := raft.Force(ctx, status.Repository, o); err != nil {
+				if err := raft.Force(ctx, r.http, status.Repository, o); err != nil {
 					return fmt.Errorf("shard %d: %w", o.Shard, err)
 				}
 				r.row(fmt.Sprintf("shard %d starts from %s", o.Shard, o.Survivor))
@@ -57,10 +57,10 @@ they are off: cut off but running, they could go on as a second repository.`,
 	root.AddCommand(cmd)
 }
 
-func firstStatus(ctx context.Context, nodes []string) (raft.Status, error) {
+func (r *remote) firstStatus(ctx context.Context) (raft.Status, error) {
 	var failures error
-	for _, url := range nodes {
-		status, err := raft.StatusOf(ctx, url)
+	for _, url := range r.nodes {
+		status, err := raft.StatusOf(ctx, r.http, url)
 		if err == nil {
 			return status, nil
 		}

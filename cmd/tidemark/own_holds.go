@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/certs"
 )
 
 // A run's holds are its own until it releases them, or hands them over to the
@@ -40,7 +41,11 @@ func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
 	if host.ID() == "" {
 		// Without a boot ID all boots share a holder, which the journals can bear.
 		boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-		if host, err = r.Register(ctx, machine+"/cli", cmp.Or(strings.TrimSpace(string(boot)), "unknown")); err != nil {
+		name := machine
+		if r.credential != nil && r.credential.Role == certs.Host {
+			name = r.credential.Name
+		}
+		if host, err = r.Register(ctx, name+"/cli", cmp.Or(strings.TrimSpace(string(boot)), "unknown")); err != nil {
 			return nil, err
 		}
 	}

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 )
 
@@ -27,12 +31,15 @@ type remote struct {
 	*client.Client
 	printer
 
-	nodes       []string
-	clusterFile string
-	timeout     time.Duration
-	holder      string
-	journal     *client.Journal // set by ownHost
-	yes         bool
+	nodes          []string
+	clusterFile    string
+	credentialFile string
+	credential     *certs.Credential // or nil
+	http           *http.Client      // presents it to nodes
+	timeout        time.Duration
+	holder         string
+	journal        *client.Journal // set by ownHost
+	yes            bool
 }
 
 // newRemote gives cmd the common flags, and makes it call run with a client.
@@ -41,6 +48,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 	flags := cmd.Flags()
 	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
 	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more")
+	flags.StringVar(&r.credentialFile, "credential", "", "the `file` that says who you are (default $TIDEMARK_CREDENTIAL)")
 	flags.DurationVar(&r.timeout, "timeout", timeout, "how long to keep trying; 0 is until done")
 	flags.BoolVar(&r.json, "json", false, "print JSON, one object on each line")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "node")
@@ -77,7 +85,13 @@ func (r *remote) connect() (err error) {
 		}
 		r.nodes = file.URLs()
 	}
-	r.Client, err = client.New(client.Config{Nodes: r.nodes})
+	if path := cmp.Or(r.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")); path != "" {
+		if r.credential, err = certs.Load(path); err != nil {
+			return err
+		}
+	}
+	r.http = route.DefaultHTTP(r.credential.ClientTLS())
+	r.Client, err = client.New(client.Config{Nodes: r.nodes, NodeHTTP: r.http})
 	return err
 }
 

@@ -47,6 +47,7 @@ starts it again.`,
 	flags.IntVar(&o.Shards, "shards", local.DefaultShards, "how many shards")
 	flags.IntVar(&o.Stores, "stores", 1, "how many object stores")
 	flags.StringVar(&o.Engine, "engine", "", engineUsage)
+	flags.BoolVar(&o.Secure, "secure", false, "use TLS and credentials, which are made in DIR/certs")
 	flags.IntVar(&o.Port, "port", 7400, "the store's port; nodes count up from it and further stores down; 0 picks free ports")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
@@ -74,6 +75,9 @@ func runUp(ctx context.Context, o local.Options, out io.Writer) error {
 		}()
 	}
 	fmt.Fprintf(out, "The cluster is ready. Ctrl-C stops it. In another shell:\n  export TIDEMARK_CLUSTER=%s\n", cluster.Path())
+	if admin := cluster.Admin(); admin != "" {
+		fmt.Fprintf(out, "  export TIDEMARK_CREDENTIAL=%s\n", admin)
+	}
 	<-ctx.Done()
 	return cluster.Close()
 }

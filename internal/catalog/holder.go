@@ -97,6 +97,14 @@ func (tx *Tx) Holders(host string, after ids.Holder, limit int) ([]Holder, error
 	return holders, nil
 }
 
+// Hosts lists the hosts of the holders whose numbers come after this one.
+func (tx *Tx) Hosts(after uint32, limit int) (hosts []string) {
+	for number := after; number < tx.State.lastHolder && len(hosts) < limit; number++ {
+		hosts = append(hosts, tx.holder(number+1).Host)
+	}
+	return hosts
+}
+
 // Fence records a fence on shard 0. It reports whether the fence has yet to
 // be driven to every shard on the list.
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {

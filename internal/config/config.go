@@ -21,6 +21,8 @@ type Node struct {
 	// Listen is the address to bind. It defaults to the host and port of URL.
 	Listen string `toml:"listen,omitempty"`
 	Dir    string `toml:"dir"`
+	// Credential is the node's file from `tidemark certs issue`. It turns on TLS and authentication.
+	Credential string `toml:"credential,omitempty"`
 
 	// Founders are the URLs of the cluster's first nodes, the same on every
 	// node. A node that is not among them joins through them.
@@ -171,7 +173,7 @@ func (n *Node) complete() error {
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}
-	return cmp.Or(n.checkEngine(), n.Hosts.check())
+	return cmp.Or(n.checkEngine(), n.checkCredential(), n.Hosts.check())
 }
 
 func parseURL(key, text string) (*url.URL, error) {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	// Engine is a new cluster's, and defaults to Raft. With PostgreSQL, the
 	// cluster has a primary and two standbys, on free ports.
 	Engine string
+	// Secure gives a new cluster an authority, and its nodes credentials.
+	Secure bool
 	// StoresOnly starts no nodes, for those who need only buckets and databases.
 	StoresOnly bool
 
@@ -58,7 +61,8 @@ type Cluster struct {
 	ports         ports
 	nodes, stores []*Process
 	databases     []*Process
-	published     bool // cluster.json exists and must be kept current
+	admin         *certs.Credential // if the cluster is secure
+	published     bool              // cluster.json exists and must be kept current
 }
 
 // Start starts the cluster that the directory has, or a new one. It returns
@@ -125,6 +129,9 @@ func (c *Cluster) prepare() error {
 	if err := c.prepareDatabases(); err != nil || c.options.StoresOnly {
 		return err
 	}
+	if err := c.prepareCredentials(); err != nil {
+		return err
+	}
 	for _, port := range c.plan.NodePorts {
 		if err := c.appendNode(port); err != nil {
 			return err
@@ -153,7 +160,11 @@ func (c *Cluster) newProcess(name, command string, port int) *Process {
 func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Process, err error) {
 	p := c.newProcess(name, command, port)
 	p.URL = "http://" + p.Listen
-	p.probe = func(ctx context.Context) error { return probe(ctx, "http://"+p.Listen+readyPath) }
+	if c.admin != nil && command == "serve" {
+		p.URL = "https://" + p.Listen
+	}
+	ready := p.URL + readyPath
+	p.probe = func(ctx context.Context) error { return probe(ctx, c.admin, ready) }
 	if c.options.Front != nil {
 		if p.URL, err = c.options.Front(name, p.Listen); err != nil {
 			return nil, fmt.Errorf("put a proxy before %s: %w", name, err)
@@ -174,6 +185,9 @@ func (c *Cluster) configureNode(i int) error {
 	p, settings := c.nodes[i], config.Default()
 	settings.URL, settings.Listen, settings.Dir = p.URL, p.Listen, p.Dir
 	settings.Shards, settings.Stores = c.plan.Shards, c.Buckets()
+	if c.plan.Secure {
+		settings.Credential = c.credential(certs.Node)
+	}
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)
 	}

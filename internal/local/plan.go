@@ -34,6 +34,7 @@ type plan struct {
 	StorePorts []int  `json:"store_ports"`
 	AccessKey  string `json:"access_key"`
 	SecretKey  string `json:"secret_key"`
+	Secure     bool   `json:"secure,omitempty"`
 
 	// These are for the PostgreSQL engine only.
 	DatabasePorts []int  `json:"database_ports,omitempty"`
@@ -80,6 +81,9 @@ func makePlan(o Options, held ports) (plan, error) {
 	if o.Engine != "" && o.Engine != p.engine() {
 		return plan{}, fmt.Errorf("the cluster in %s was made with --engine %s; leave the flag out to resume it, or choose another directory", o.Dir, p.engine())
 	}
+	if o.Secure && !p.Secure {
+		return plan{}, fmt.Errorf("the cluster in %s was made without --secure; leave the flag out to resume it, or choose another directory", o.Dir)
+	}
 	if err := p.reserve(held); err != nil {
 		return plan{}, fmt.Errorf("%w; the cluster in %s needs that port, so stop the process that has it", err, o.Dir)
 	}
@@ -91,6 +95,7 @@ func newPlan(o Options, held ports) (plan, error) {
 		Founders:  cmp.Or(o.Nodes, DefaultNodes),
 		Shards:    cmp.Or(o.Shards, DefaultShards),
 		Port:      o.Port,
+		Secure:    o.Secure,
 		AccessKey: rand.Text(),
 		SecretKey: rand.Text(),
 	}

@@ -23,7 +23,7 @@ func (c *Cluster) prepareDatabases() error {
 		}
 		p.URL, p.forks = "postgres://"+p.Listen, true
 		p.probe = func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, prober.Timeout)
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 			defer cancel()
 			return localpg.Probe(ctx, settings)
 		}

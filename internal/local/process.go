@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 )
 
@@ -202,9 +203,10 @@ func (p *Process) Ready(ctx context.Context) error {
 	}
 }
 
-var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+const probeTimeout = 2 * time.Second
 
-func probe(ctx context.Context, url string) error {
+func probe(ctx context.Context, as *certs.Credential, url string) error {
+	prober := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: as.ClientTLS()}}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -32,6 +34,10 @@ type node struct {
 	engine engine.Engine
 	router *server.Router
 
+	// These are nil on a node without authentication.
+	credential *certs.Credential
+	guard      *access.Guard
+
 	bucketsChecked chan struct{}
 }
 
@@ -40,6 +46,9 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n := &node{config: c, log: log, bucketsChecked: make(chan struct{})}
 	if c.Testing.ClockFile != "" {
 		n.clock.Follow(ctx, c.Testing.ClockFile)
+	}
+	if err := n.loadCredential(); err != nil {
+		return err
 	}
 	listener, err := socket.Listen(ctx, c.Listen)
 	if err != nil {
@@ -59,13 +68,16 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	n.router = server.NewRouter(c, n.layers.Repository(), n.engine)
-	n.router.Mount(mux, rejoined)
+	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
+	if n.credential != nil {
+		n.guard = access.New(n.router.Catalog(), n.layers, c.Dir, log)
+	}
+	n.router.Mount(mux, rejoined, n.guard)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
-	group.Go(func() error { return serve(ctx, listener, mux) })
+	group.Go(func() error { return n.serve(ctx, listener, mux) })
 	group.Go(func() error { return n.checkBuckets(ctx) })
 	return group.Wait()
 }
@@ -83,7 +95,7 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 		return database.Rejoined, nil
 	}
 	replicas, err := raft.Open(raft.Options{
-		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log,
+		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Repository(), Founded: n.layers.Founded,
 	})
 	if err != nil {
@@ -94,9 +106,10 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	return replicas.Rejoined, nil
 }
 
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s := &http.Server{
 		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
@@ -105,7 +118,7 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { s.Close() })()
-	if err := s.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := n.secure(ctx, s)(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

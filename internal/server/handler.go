@@ -13,12 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // Mount adds the services and the operator's pages to mux. The node is not
-// ready while rejoined returns an error.
-func (r *Router) Mount(mux *http.ServeMux, rejoined func() error) {
+// ready while rejoined returns an error. With no guard, all calls are allowed.
+func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard) {
 	registry := prometheus.NewRegistry()
 	door := newDoor()
 	registry.MustRegister(door.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -30,10 +31,17 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error) {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(door.intercept)),
 	)
 	mount := func(prefix string, service http.Handler) { mux.Handle(prefix, screen(service)) }
+	trunks := trunk.NewHandler(services, door.admit)
+	if guard == nil {
+		mux.Handle("GET "+trunk.Path, trunks)
+	} else {
+		mux.Handle("GET "+trunk.Path, guard.Trunks(trunks))
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(guard.Intercept)))
+		mount(api.NewAccessServiceHandler(guard, options))
+	}
 	mount(api.NewRepositoryServiceHandler(services, options))
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
-	mux.Handle("GET "+trunk.Path, trunk.NewHandler(services, door.admit))
 
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })

@@ -4,9 +4,12 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
+
+const handshakeTimeout = 3 * time.Second
 
 // A peer is another node's services.
 type peer = trunk.Client
@@ -26,16 +29,17 @@ type peerClient struct {
 	calls, upgrade http.Client
 }
 
-func newPeerClient(self string) *peerClient {
+func newPeerClient(self string, own *certs.Credential) *peerClient {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	dial := socket.Dialer(time.Second).DialContext
 	return &peerClient{
 		self:    self,
-		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
+		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout, DisableKeepAlives: true}},
 		calls: http.Client{Transport: &http.Transport{
 			Protocols: &protocols, DialContext: dial, DisableCompression: true,
+			TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
 		}},
 	}

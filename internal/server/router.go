@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
@@ -24,7 +26,7 @@ import (
 const (
 	// fromHeader names the node that sent a call. Such a call is never
 	// relayed again, so stale hints cannot make it go round.
-	fromHeader = "Tidemark-From"
+	fromHeader = access.FromHeader
 
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
@@ -51,9 +53,9 @@ type Router struct {
 	peers  sync.Map     // URL → *peer
 }
 
-// NewRouter returns a router with no local shard.
-func NewRouter(c config.Node, repository ids.Repository, e engine.Engine) *Router {
-	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL)}
+// NewRouter returns a router with no local shard. The credential may be nil.
+func NewRouter(c config.Node, repository ids.Repository, e engine.Engine, own *certs.Credential) *Router {
+	return &Router{config: c, repository: repository, engine: e, client: newPeerClient(c.URL, own)}
 }
 
 // Lead sends a shard's calls to local until the returned function is called.
@@ -64,6 +66,9 @@ func (r *Router) Lead(local *Local) (resign func()) {
 
 // Peers returns the way for this node's shards to call the others.
 func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
+
+// Catalog returns the way for this node's guard to look things up.
+func (r *Router) Catalog() access.Catalog { return calls{Router: r} }
 
 // calls implements the services, for calls from outside if inbound is set,
 // and otherwise for this node's own.

@@ -142,6 +142,10 @@ func (c calls) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (
 	return via((*Local).RefuseHolder, (*peer).RefuseHolder).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return via((*Local).ListHosts, (*peer).ListHosts).on(ctx, c, 0, req)
+}
+
 func (c calls) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
 	return via((*Local).StampSnapshot, (*peer).StampSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
 }

@@ -51,6 +51,13 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	return reply, err
 }
 
+// ListHosts says whose the holders are, for package access. It runs on shard 0.
+func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	const page = 256 // it is read in the order, where grants wait for it
+	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return tx.Hosts(req.AfterHolder, page), nil })
+	return &api.ListHostsResponse{Hosts: hosts, More: len(hosts) == page}, err
+}
+
 // FenceHost records a fence on shard 0, and replies once every shard refuses
 // the holder (I9).
 func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {

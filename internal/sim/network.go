@@ -162,6 +162,10 @@ func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseRequest) (*api.Rel
 	return relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
 }
 
+func (p peers) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return relay(p, 0, (*shard.Shard).ListHosts, req, saying("ListHosts"))
+}
+
 func (p peers) CountShards(_ context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
 	return relay(p, 0, (*shard.Shard).CountShards, req, saying("CountShards"))
 }

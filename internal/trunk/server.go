@@ -31,17 +31,24 @@ type Wrapper func(ctx context.Context, procedure string, header http.Header, cal
 // its BaseContext does.
 type Handler struct {
 	wrap    Wrapper
+	check   Check
 	methods [methods]method
 }
 
+// A Check may refuse a call, once its request is decoded.
+type Check func(ctx context.Context, procedure string, request any) error
+
+// Checking returns a handler like h, whose calls must pass check.
+func (h *Handler) Checking(check Check) *Handler { return &Handler{h.wrap, check, h.methods} }
+
 type method struct {
 	procedure string
-	call      func(ctx context.Context, request []byte) (proto.Message, error)
+	call      func(ctx context.Context, request []byte, check Check) (proto.Message, error)
 }
 
 // NewHandler returns a handler to mount at Path.
 func NewHandler(s Services, wrap Wrapper) *Handler {
-	return &Handler{wrap, [methods]method{
+	return &Handler{wrap, nil, [methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
@@ -54,10 +61,15 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 }
 
 func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
-	return method{procedure, func(ctx context.Context, request []byte) (proto.Message, error) {
+	return method{procedure, func(ctx context.Context, request []byte, check Check) (proto.Message, error) {
 		req := new(Req)
 		if err := proto.Unmarshal(request, any(req).(proto.Message)); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "request: %v", err)
+		}
+		if check != nil {
+			if err := check(ctx, procedure, req); err != nil {
+				return nil, err
+			}
 		}
 		return call(ctx, req)
 	}}
@@ -179,7 +191,7 @@ func (s *session) run(j job) (reply proto.Message, leader string, err error) {
 		delete(s.running, j.call)
 	}()
 	leader, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
-		reply, err = m.call(ctx, *j.payload)
+		reply, err = m.call(ctx, *j.payload, s.check)
 		return err
 	})
 	return reply, leader, err

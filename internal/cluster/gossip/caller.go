@@ -1,12 +1,15 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -20,6 +23,7 @@ const (
 type Caller struct {
 	URL        string
 	Repository ids.Repository
+	HTTP       *http.Client // nil for one with no credential
 }
 
 // Header returns the headers that name the caller.
@@ -33,12 +37,16 @@ func (c Caller) Header() http.Header {
 
 // CallerOf returns who sent a request.
 func CallerOf(r *http.Request) Caller {
-	return Caller{r.Header.Get(fromHeader), ids.Repository(r.Header.Get(repositoryHeader))}
+	return Caller{URL: r.Header.Get(fromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader))}
 }
 
-// This client speaks HTTP/1.1, so a call that times out takes its stalled
-// connection with it.
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+// NewHTTP returns a client that speaks HTTP/1.1, so a call that times out takes
+// its stalled connection with it.
+func NewHTTP(c *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, TLSClientConfig: c, TLSHandshakeTimeout: 3 * time.Second}}
+}
+
+var anonymous = NewHTTP(nil)
 
 // Call makes a request with no body, and decodes the JSON answer.
 func (c Caller) Call(ctx context.Context, method, url string, answer any) error {
@@ -47,7 +55,7 @@ func (c Caller) Call(ctx context.Context, method, url string, answer any) error 
 		return err
 	}
 	request.Header = c.Header()
-	response, err := client.Do(request)
+	response, err := cmp.Or(c.HTTP, anonymous).Do(request)
 	if err != nil {
 		return err
 	}

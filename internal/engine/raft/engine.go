@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/config"
@@ -35,6 +36,7 @@ type Options struct {
 	Config     config.Node
 	Dir        string // the engine's own
 	Repository ids.Repository
+	Credential *certs.Credential // or nil
 	// Founded reports whether a shard has ever served. Such a shard is not
 	// founded again, however empty the disks are.
 	Founded func(context.Context, ids.Shard) (bool, error)
@@ -90,7 +92,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	e := &Engine{
 		opts: opts, tuning: tuning, lock: lock, keepers: map[ids.Shard]*keeper{},
-		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository},
+		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, rebuildBurst),
 	}
 	e.peers, err = gossip.Open(gossip.Options{

@@ -271,14 +271,14 @@ func TestForceStart(t *testing.T) {
 	cl, a, b, c := oneSurvivor(t)
 	cl.start(b, c)
 	b.wantStalled("waiting for " + a.url)
-	status, err := StatusOf(t.Context(), b.url)
+	status, err := StatusOf(t.Context(), nil, b.url)
 	cl.must(err)
 	if len(status.Stalled) != 1 || !slices.Equal(status.Stalled[0].Drop, []string{a.url}) {
 		t.Fatalf("the stalled shards are %+v", status.Stalled)
 	}
-	cl.must(Force(t.Context(), status.Repository, status.Stalled[0]))
+	cl.must(Force(t.Context(), nil, status.Repository, status.Stalled[0]))
 	cl.want(0, "k", "old")
-	if Force(t.Context(), status.Repository, status.Stalled[0]) == nil {
+	if Force(t.Context(), nil, status.Repository, status.Stalled[0]) == nil {
 		t.Error("a shard that has a leader was forced")
 	}
 	// The replica that was given up must not bring its history back.
@@ -299,11 +299,11 @@ func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
 	survivor := c.write(0, "k", "v")
 	c.stop(c.others(survivor)...)
 	c.eventually(func() error {
-		status, err := StatusOf(t.Context(), survivor.url)
+		status, err := StatusOf(t.Context(), nil, survivor.url)
 		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Drop) < 2 {
 			return fmt.Errorf("the status is %+v, %v", status, err)
 		}
-		return Force(t.Context(), status.Repository, status.Stalled[0])
+		return Force(t.Context(), nil, status.Repository, status.Stalled[0])
 	})
 	c.want(0, "k", "v")
 }

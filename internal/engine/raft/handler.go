@@ -116,13 +116,13 @@ func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
 	}
 }
 
-// StatusOf asks a node for its status.
-func StatusOf(ctx context.Context, url string) (status Status, err error) {
-	err = gossip.Caller{}.Call(ctx, http.MethodGet, url+statusPath, &status)
+// StatusOf asks a node for its status. The client may be nil.
+func StatusOf(ctx context.Context, client *http.Client, url string) (status Status, err error) {
+	err = gossip.Caller{HTTP: client}.Call(ctx, http.MethodGet, url+statusPath, &status)
 	return status, err
 }
 
 // Force carries out one of a status's overrides. Writes may be lost.
-func Force(ctx context.Context, repository ids.Repository, o cluster.Override) error {
-	return gossip.Caller{Repository: repository}.Call(ctx, http.MethodPost, fmt.Sprint(o.Survivor, forcePath, o.Shard), new(struct{}))
+func Force(ctx context.Context, client *http.Client, repository ids.Repository, o cluster.Override) error {
+	return gossip.Caller{Repository: repository, HTTP: client}.Call(ctx, http.MethodPost, fmt.Sprint(o.Survivor, forcePath, o.Shard), new(struct{}))
 }

@@ -65,7 +65,7 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1)}
 	r.leader.Store(new(raftio.LeaderInfo))
 	r.transport = wire.New(wire.Options{
-		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), Fuse: d.fuse, Log: k.log,
+		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
 		Allow: r.allow, Export: r.export, Install: r.install,
 	})
 	var err error

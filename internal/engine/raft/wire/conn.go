@@ -56,12 +56,12 @@ type sender struct {
 
 // dial connects and upgrades. The connection closes when ctx ends, or when the
 // other end has not been heard for patience.
-func dial(ctx context.Context, url string, header http.Header, patience time.Duration) (*sender, error) {
+func dial(ctx context.Context, url string, opts Options, patience time.Duration) (*sender, error) {
 	request, err := http.NewRequest(http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header = header.Clone()
+	request.Header = opts.Header.Clone()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
 	address, dialer := request.URL.Host, socket.Dialer(dialPatience)
@@ -70,7 +70,7 @@ func dial(ctx context.Context, url string, header http.Header, patience time.Dur
 	}
 	connect := dialer.DialContext
 	if request.URL.Scheme == "https" {
-		connect = (&tls.Dialer{NetDialer: dialer}).DialContext
+		connect = (&tls.Dialer{NetDialer: dialer, Config: opts.TLS}).DialContext
 	}
 	conn, err := connect(ctx, "tcp", address)
 	if err != nil {

@@ -5,6 +5,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,7 @@ const (
 type Options struct {
 	Path   string      // where every node serves this shard's Transport
 	Header http.Header // says who is calling
+	TLS    *tls.Config // for https URLs
 	Fuse   *fuse.Fuse
 	Log    *slog.Logger
 
@@ -222,7 +224,7 @@ func (l *link) SendMessageBatch(batch pb.MessageBatch) error {
 		return nil
 	}
 	var err error
-	if l.out, err = dial(l.t.ctx, l.url, l.t.opts.Header, messagePatience); err != nil || !l.send(&batch) {
+	if l.out, err = dial(l.t.ctx, l.url, l.t.opts, messagePatience); err != nil || !l.send(&batch) {
 		l.failed = time.Now()
 	}
 	return nil
@@ -238,7 +240,7 @@ func (l *link) send(batch *pb.MessageBatch) bool {
 
 // GetSnapshotConnection implements raftio.ITransport.
 func (t *Transport) GetSnapshotConnection(_ context.Context, target string) (raftio.ISnapshotConnection, error) {
-	out, err := dial(t.ctx, target+t.opts.Path, t.opts.Header, rebuildPatience)
+	out, err := dial(t.ctx, target+t.opts.Path, t.opts, rebuildPatience)
 	return &rebuild{t, target, out}, err
 }
 

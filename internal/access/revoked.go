@@ -1,0 +1,105 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	refreshEvery   = 2 * time.Second
+	refreshTimeout = 5 * time.Second
+)
+
+// Bucket is where revocations are kept. They are not in the catalog, so that
+// restoring an old catalog cannot undo one.
+type Bucket interface {
+	Revoke(ctx context.Context, credential, by string) error
+	Revoked(ctx context.Context) ([]string, error)
+}
+
+// revocations is a node's copy of the bucket's list. It only grows. It is kept
+// on disk too, so that a node can restart while the store is down.
+type revocations struct {
+	bucket Bucket
+	path   string
+	set    atomic.Pointer[map[string]bool]
+	known  atomic.Bool // the bucket has been asked, and either it or the file has answered
+
+	mu     sync.Mutex
+	onDisk bool // the file has all of set
+	usable bool // set has all of some listing
+}
+
+func openRevocations(bucket Bucket, dir string) *revocations {
+	r := &revocations{bucket: bucket, path: filepath.Join(dir, "revoked")}
+	set := map[string]bool{}
+	text, _ := os.ReadFile(r.path) // without it, clients wait for the bucket
+	if lines := strings.Fields(string(text)); len(lines) > 0 && string(text) == fileOf(lines[1:]) {
+		r.onDisk, r.usable = true, true
+		for _, id := range lines[1:] {
+			set[id] = true
+		}
+	}
+	r.set.Store(&set)
+	return r
+}
+
+func fileOf(credentials []string) string {
+	text := strings.Join(credentials, "\n")
+	return fmt.Sprintf("%08x\n%s", crc32.ChecksumIEEE([]byte(text)), text)
+}
+
+func (r *revocations) has(id string) (revoked, known bool) {
+	known = r.known.Load() // first, because it is set last
+	return (*r.set.Load())[id], known
+}
+
+func (r *revocations) list() []string { return slices.Sorted(maps.Keys(*r.set.Load())) }
+
+func (r *revocations) add(ctx context.Context, id, by string) error {
+	if err := r.bucket.Revoke(ctx, id, by); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.merge([]string{id})
+}
+
+func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	listed, err := r.bucket.Revoked(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		r.usable = true
+		err = r.merge(listed)
+	}
+	r.known.Store(r.usable)
+	return refreshEvery, err
+}
+
+func (r *revocations) merge(credentials []string) error {
+	set := maps.Clone(*r.set.Load())
+	for _, id := range credentials {
+		r.onDisk = r.onDisk && set[id]
+		set[id] = true
+	}
+	if r.set.Store(&set); r.onDisk || !r.usable {
+		return nil
+	}
+	err := renameio.WriteFile(r.path, []byte(fileOf(r.list())), 0o600)
+	r.onDisk = err == nil
+	return err
+}

@@ -1,0 +1,46 @@
+package local
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tidemark/tidemark/internal/certs"
+)
+
+// Authority returns the directory of a secure cluster's authority.
+func (c *Cluster) Authority() string { return filepath.Join(c.options.Dir, "certs") }
+
+// Admin returns the path of an admin's credential, or "" if the cluster needs none.
+func (c *Cluster) Admin() string {
+	if !c.plan.Secure {
+		return ""
+	}
+	return c.credential(certs.Admin)
+}
+
+func (c *Cluster) credential(role certs.Role) string {
+	return filepath.Join(c.Authority(), string(role)+".pem")
+}
+
+// prepareCredentials makes those that are missing. The nodes share an address,
+// and so a credential.
+func (c *Cluster) prepareCredentials() (err error) {
+	if !c.plan.Secure {
+		return nil
+	}
+	if err := certs.Init(c.Authority()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	for _, o := range []certs.Order{{Role: certs.Node, Name: "127.0.0.1"}, {Role: certs.Admin, Name: "local"}} {
+		if _, err = os.Stat(c.credential(o.Role)); errors.Is(err, fs.ErrNotExist) {
+			_, err = certs.Issue(c.Authority(), o, c.credential(o.Role))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.admin, err = certs.Load(c.Admin())
+	return err
+}

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/certs"
+)
+
+func (n *node) loadCredential() (err error) {
+	if n.config.Credential == "" {
+		return nil
+	}
+	if n.credential, err = certs.Load(n.config.Credential); err != nil {
+		return err
+	}
+	if time.Until(n.credential.Expires) < certs.RenewWithin {
+		n.log.Warn("this node's credential will soon expire; issue another and restart the node", "expires", n.credential.Expires)
+	}
+	return n.credential.Serves(n.config.Host())
+}
+
+// secure puts TLS and the guard before s, if the node has a credential, and
+// returns the way to run it.
+func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Listener) error) {
+	if n.credential == nil {
+		return s.Serve
+	}
+	s.Handler, s.TLSConfig = n.guard.Protect(s.Handler), n.credential.ServerTLS()
+	s.ErrorLog = slog.NewLogLogger(n.log.Handler(), slog.LevelWarn) // failed handshakes
+	return func(listener net.Listener) error {
+		go n.guard.Run(ctx)
+		return s.ServeTLS(listener, "", "")
+	}
+}

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// revokedPrefix does not name the repository, so that a revocation holds for
+// whichever catalog has the bucket.
+const revokedPrefix = "tidemark/revoked/"
+
+// Revoke records that a credential is revoked. It can be repeated.
+func (l *Layers) Revoke(ctx context.Context, credential, by string) error {
+	if err := l.buckets[0].Create(ctx, revokedPrefix+credential, fmt.Appendf(nil, "revoked by %s\n", by)); !errors.Is(err, ErrExists) {
+		return err
+	}
+	return nil
+}
+
+// Revoked lists the credentials that Revoke was called for.
+func (l *Layers) Revoked(ctx context.Context) (credentials []string, err error) {
+	for after := ""; ; {
+		objects, more, err := l.buckets[0].List(ctx, revokedPrefix, after)
+		for _, o := range objects {
+			after, credentials = o.Key, append(credentials, strings.TrimPrefix(o.Key, revokedPrefix))
+		}
+		if err != nil || !more {
+			return credentials, err
+		}
+	}
+}

@@ -1,0 +1,402 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/trunk"
+)
+
+func startSecureCluster(t *testing.T, shards int) *local.Cluster {
+	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB, c.Testing.Filler = 32, true
+	}})
+}
+
+// A bearer has a credential, and uses it with the SDK or without.
+type bearer struct {
+	*certs.Credential
+	path string
+	http *http.Client
+	sdk  *client.Client
+}
+
+func (w *world) issue(o certs.Order) *bearer {
+	w.Helper()
+	b := &bearer{path: filepath.Join(w.TempDir(), "credential.pem")}
+	_, err := certs.Issue(w.cluster.Authority(), o, b.path)
+	w.check(err)
+	b.Credential, err = certs.Load(b.path)
+	w.check(err)
+	b.http = route.DefaultHTTP(b.ClientTLS())
+	b.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: b.path})
+	w.check(err)
+	w.Cleanup(func() { w.check(b.sdk.Close(w.within(patience))) })
+	return b
+}
+
+func (w *world) revoke(b *bearer) { w.cli(0, "certs", "revoke", b.ID, "--yes") }
+
+// ask makes a request by hand. It returns the reason if the guard refused it, and the body.
+func (w *world) ask(over *http.Client, method, url, body string, header ...string) (refused api.Reason, text string) {
+	w.Helper()
+	eventually(w, url+" has read the revocations, and shard 0 answers", func() bool {
+		req, err := http.NewRequestWithContext(w.ctx, method, url, strings.NewReader(body))
+		w.check(err)
+		req.Header.Set("Content-Type", "application/json")
+		for pair := range slices.Chunk(header, 2) {
+			req.Header.Set(pair[0], pair[1])
+		}
+		resp, err := over.Do(req)
+		w.check(err)
+		defer resp.Body.Close()
+		data, err := io.ReadAll(resp.Body)
+		w.check(err)
+		text = string(data)
+		return !strings.Contains(text, "has yet to read") && !strings.Contains(text, "has no leader")
+	})
+	var answer struct{ Code api.Reason }
+	if _ = json.Unmarshal([]byte(text), &answer); answer.Code == api.Unauthenticated || answer.Code == api.PermissionDenied {
+		refused = answer.Code
+	}
+	return refused, text
+}
+
+// A cast has every kind of caller, and things that belong to its "host" and its "user".
+type cast struct {
+	*world
+	callers map[string]*http.Client
+	owner   *bearer // the host
+	fields  map[string]string
+}
+
+func newCast(w *world) *cast {
+	c := &cast{world: w, callers: map[string]*http.Client{}, owner: w.issue(certs.Order{Role: certs.Host, Name: "a"})}
+	c.callers["host"] = c.owner.http
+	for name, o := range map[string]certs.Order{
+		"other-host": {Role: certs.Host, Name: "aa"},
+		"user":       {Role: certs.User, Name: "ada", Namespaces: []string{"x", "team"}},
+		"other-user": {Role: certs.User, Name: "a", Namespaces: []string{"tea"}},
+		"admin":      {Role: certs.Admin, Name: "root"},
+		"node":       {Role: certs.Node, Name: "127.0.0.1"},
+	} {
+		c.callers[name] = w.issue(o).http
+	}
+	revoked := w.issue(certs.Order{Role: certs.Admin, Name: "root"})
+	w.revoke(revoked)
+	c.callers["revoked"] = revoked.http
+	c.callers["nobody"] = route.DefaultHTTP(&tls.Config{RootCAs: revoked.ClientTLS().RootCAs})
+	for _, node := range w.cluster.Nodes() {
+		eventually(w, "the node knows of the revocation", func() bool {
+			refused, _ := w.ask(revoked.http, "GET", node.URL+"/metrics", "")
+			return refused != ""
+		})
+	}
+	return c
+}
+
+// furnish makes new things for the fields of a request.
+func (c *cast) furnish() {
+	host, err := c.owner.sdk.Register(c.ctx, "a/agent", rand.Text())
+	c.check(err)
+	draft, err := host.AddLayers(c.ctx, "", randomLayers(1)...)
+	c.check(err)
+	snapshot, err := draft.Publish(c.ctx, "team", nil)
+	c.check(err)
+	c.fields = map[string]string{
+		"host": "a/agent", "holder": host.ID(), "hold": c.holds(host)[0], "head": snapshot.Head,
+		"snapshot": snapshot.Id, "namespace": "team", "name": "team/app:1", "prefix": "team/",
+	}
+}
+
+func wantRefusal(caller, allowed string) api.Reason {
+	switch {
+	case caller == "nobody" || caller == "revoked":
+		return api.Unauthenticated
+	case caller == "node" || slices.Contains(strings.Fields(allowed), caller):
+		return ""
+	}
+	return api.PermissionDenied
+}
+
+// mayCall says who, besides nodes, may make a call or use a service.
+var mayCall = map[protoreflect.Name]string{
+	"RegisterHost":   "admin host",
+	"ListHolders":    "admin host",
+	"Heartbeat":      "admin host",
+	"FenceHost":      "admin host",
+	"Pin":            "admin host",
+	"Release":        "admin host",
+	"ListHolds":      "admin host",
+	"AddLayers":      "admin host",
+	"Publish":        "admin host",
+	"Seal":           "admin host other-host",
+	"GetLayer":       "admin host other-host",
+	"GetSnapshot":    "admin host other-host user",
+	"GetName":        "admin host other-host user",
+	"DeleteSnapshot": "admin user",
+	"ListSnapshots":  "admin user",
+	"SetName":        "admin user",
+	"ListNames":      "admin user",
+	"GetTopology":    "admin host other-host user other-user",
+
+	"AdminService":  "admin",
+	"AccessService": "admin",
+	"PeerService":   "",
+}
+
+func TestAccess(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t, 2)
+	c := newCast(enter(t, cluster))
+	for _, part := range []struct {
+		name string
+		run  func(*cast)
+	}{
+		{"every call by everyone", everyCall}, {"trunks", everyTrunkCall}, {"pages", everyPage},
+		{"trespass", trespass}, {"connections that outlive a credential", outliving}, {"command line", secureCLI},
+	} {
+		t.Run(part.name, func(t *testing.T) {
+			part.run(&cast{world: enter(t, cluster), callers: c.callers, owner: c.owner})
+		})
+	}
+}
+
+func everyCall(c *cast) {
+	tried := 0
+	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
+		for s := range file.Services().Len() {
+			for methods, m := file.Services().Get(s).Methods(), 0; m < methods.Len(); m++ {
+				c.tryCall(methods.Get(m))
+				tried++
+			}
+		}
+		return true
+	})
+	if tried < len(mayCall) {
+		c.Fatalf("found only %d calls", tried)
+	}
+}
+
+func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
+	service, key := method.Parent(), method.Parent().Name()
+	request := map[string]any{}
+	if key == "RepositoryService" {
+		key = method.Name()
+		c.furnish()
+		for name, value := range c.fields {
+			if method.Input().Fields().ByName(protoreflect.Name(name)) != nil {
+				request[name] = value
+			}
+		}
+	} else if f := method.Input().Fields().ByName("shard"); f != nil && f.Kind() == protoreflect.Uint32Kind && !f.IsList() {
+		request["shard"] = 1 << 20 // so that those who may call it do no harm
+	}
+	allowed, listed := mayCall[key]
+	if !listed {
+		c.Errorf("%s: give it a rule in internal/access, and say in mayCall who may call it", method.FullName())
+	}
+	body, _ := json.Marshal(request)
+	// The last three may delete the snapshot, after which anybody may.
+	for i, caller := range []string{"nobody", "revoked", "other-host", "other-user", "host", "user", "admin", "node"} {
+		url := fmt.Sprintf("%s/%s/%s", c.cluster.Nodes()[i%3].URL, service.FullName(), method.Name())
+		var header []string
+		if caller != "node" {
+			header = []string{"Tidemark-From", c.cluster.Nodes()[0].URL} // if believed, ask waits in vain for a relay
+		}
+		if got, text := c.ask(c.callers[caller], "POST", url, string(body), header...); got != wantRefusal(caller, allowed) {
+			c.Errorf("%s by %s: got %.200s, want the refusal %q", method.FullName(), caller, text, wantRefusal(caller, allowed))
+		}
+	}
+}
+
+// upgradesOnly lets no plain call through, so every answer has come on a trunk.
+type upgradesOnly struct{ *http.Client }
+
+func (u upgradesOnly) Do(req *http.Request) (*http.Response, error) {
+	if req.URL.Path != trunk.Path {
+		return nil, http.ErrNotSupported
+	}
+	return u.Client.Do(req)
+}
+
+func (w *world) trunkTo(node *local.Process, over *http.Client) *trunk.Client {
+	t := trunk.NewClient(node.URL, upgradesOnly{over})
+	w.Cleanup(t.Close)
+	return t
+}
+
+// onTrunk repeats a call until it has a final answer, and returns the guard's refusal, if any.
+func onTrunk[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, error), req *Req) (reason api.Reason) {
+	eventually(w, "the trunk answers", func() bool {
+		_, err := call(w.ctx, req)
+		reason = api.ReasonOf(err)
+		return !reason.Retryable()
+	})
+	if reason != api.Unauthenticated && reason != api.PermissionDenied {
+		return ""
+	}
+	return reason
+}
+
+func everyTrunkCall(c *cast) {
+	for i, caller := range []string{"other-host", "other-user", "host", "user", "admin", "node"} {
+		c.furnish()
+		t, f, w := c.trunkTo(c.cluster.Nodes()[i%3], c.callers[caller]), c.fields, c.world
+		for name, got := range map[protoreflect.Name]api.Reason{
+			"Pin":            onTrunk(w, t.Pin, &api.PinRequest{Holder: f["holder"]}),
+			"AddLayers":      onTrunk(w, t.AddLayers, &api.AddLayersRequest{Holder: f["holder"]}),
+			"Publish":        onTrunk(w, t.Publish, &api.PublishRequest{Holder: f["holder"]}),
+			"Release":        onTrunk(w, t.Release, &api.ReleaseRequest{Hold: f["hold"]}),
+			"DeleteSnapshot": onTrunk(w, t.DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: f["snapshot"]}),
+			"AddForwarded":   onTrunk(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
+			"PinForLink":     onTrunk(w, t.PinForLink, &api.PinForLinkRequest{}),
+			"ReleaseLink":    onTrunk(w, t.ReleaseLink, &api.ReleaseRequest{}),
+		} {
+			if want := wantRefusal(caller, mayCall[name]); got != want {
+				c.Errorf("%s by %s: got the refusal %q, want %q", name, caller, got, want)
+			}
+		}
+	}
+}
+
+func everyPage(c *cast) {
+	node, anyRole := c.cluster.Nodes()[0].URL, mayCall["GetTopology"]
+	for page, allowed := range map[string]string{
+		"GET /metrics": anyRole, "GET /trunk": anyRole, "POST /metrics": "admin", "POST /healthz": "admin",
+		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "GET /": "admin", "GET /unheard-of": "admin",
+		"GET /cluster/status": "admin", "POST /cluster/force/0": "admin",
+		"GET /cluster/gossip": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "", "GET /%63luster/raft/0": "",
+		"GET /cluster/force/../raft/0": "", "GET /tidemark.v1.RepositoryService/../debug/pprof/": "admin",
+	} {
+		method, path, _ := strings.Cut(page, " ")
+		for caller, over := range c.callers {
+			if got, text := c.ask(over, method, node+path, "", "Tidemark-From", node); got != wantRefusal(caller, allowed) {
+				c.Errorf("%s by %s: got %.200q, want the refusal %q", page, caller, text, wantRefusal(caller, allowed))
+			}
+		}
+	}
+	if _, text := c.ask(c.callers["nobody"], "GET", node+"/healthz", ""); text != "ok\n" {
+		c.Errorf("/healthz with no credential says %q", text)
+	}
+	if _, text := c.ask(c.callers["admin"], "POST", node+api.AdminServiceGetCollectorProcedure, "{}", "Sec-Fetch-Site", "cross-site"); !strings.Contains(text, "cross-origin") {
+		c.Errorf("another site's page got %q through an admin's browser", text)
+	}
+	if _, text := c.ask(http.DefaultClient, "GET", strings.Replace(node, "https", "http", 1)+"/metrics", ""); !strings.Contains(text, "HTTPS server") {
+		c.Errorf("without TLS, /metrics says %.200q", text)
+	}
+}
+
+// trespass tries what the matrix cannot: a request that is only half the caller's own.
+func trespass(c *cast) {
+	c.furnish()
+	theirs, node := c.publish("", 1), c.cluster.Nodes()[1].URL
+	for _, t := range []struct{ caller, call, body string }{
+		{"user", "SetName", `{"name": "team/app:1", "snapshot": "` + theirs.Id + `"}`},
+		{"user", "SetName", `{"name": "team:1", "snapshot": "` + c.fields["snapshot"] + `"}`},
+		{"user", "SetName", `{"name": "python:latest"}`},
+		{"user", "ListNames", `{"prefix": "team"}`},
+		{"user", "ListNames", `{"prefix": "team/", "snapshot": "` + theirs.Id + `"}`},
+		{"user", "ListSnapshots", `{}`},
+		{"host", "ListHolders", `{}`},
+		{"host", "RegisterHost", `{"host": "aa", "boot_id": "1"}`},
+	} {
+		if got, text := c.ask(c.callers[t.caller], "POST", node+"/tidemark.v1.RepositoryService/"+t.call, t.body); got != api.PermissionDenied {
+			c.Errorf("%v: got %s", t, text)
+		}
+	}
+	dir := c.TempDir()
+	c.check(certs.Init(dir))
+	_, err := certs.Issue(dir, certs.Order{Role: certs.Node, Name: "127.0.0.1"}, filepath.Join(dir, "node.pem"))
+	c.check(err)
+	stranger, err := certs.Load(filepath.Join(dir, "node.pem"))
+	c.check(err)
+	forged := c.owner.ClientTLS()
+	forged.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &stranger.ClientTLS().Certificates[0], nil
+	}
+	for name, settings := range map[string]*tls.Config{"a node took a stranger": forged, "a stranger took a node": stranger.ClientTLS()} {
+		if resp, err := route.DefaultHTTP(settings).Get(node + "/healthz"); err == nil {
+			resp.Body.Close()
+			c.Errorf("%s for one of its own", name)
+		}
+	}
+}
+
+func outliving(c *cast) {
+	c.furnish()
+	release, nodes := &api.ReleaseRequest{Hold: c.fields["hold"]}, c.cluster.Nodes()
+	doomed := c.issue(certs.Order{Role: certs.Host, Name: "a"})
+	var trunks []*trunk.Client
+	for _, node := range nodes {
+		t := c.trunkTo(node, doomed.http)
+		if trunks = append(trunks, t); onTrunk(c.world, t.Release, release) != "" {
+			c.Fatal("the credential was refused before it was revoked")
+		}
+	}
+	// Only one node is told.
+	_, err := api.NewAccessServiceClient(c.callers["admin"], nodes[0].URL).Revoke(c.ctx, &api.RevokeRequest{Credential: doomed.ID})
+	c.check(err)
+	if onTrunk(c.world, trunks[0].Release, release) != api.Unauthenticated {
+		c.Error("the node that confirmed the revocation still takes the credential")
+	}
+	for _, t := range trunks {
+		eventually(c, "the trunk notices the revocation", func() bool { return onTrunk(c.world, t.Release, release) == api.Unauthenticated })
+	}
+	if onTrunk(c.world, c.trunkTo(nodes[0], c.owner.http).Release, release) != "" {
+		c.Error("the host's other credential was refused too")
+	}
+}
+
+func secureCLI(c *cast) {
+	dir := c.TempDir()
+	path, file := filepath.Join(dir, "host.pem"), filepath.Join(dir, "disk")
+	id := c.cli(0, "certs", "issue", "host", "builder", "--dir", c.cluster.Authority(), "--out", path)
+	c.cli(1, "certs", "issue", "host", "builder", "--dir", c.cluster.Authority(), "--out", path)
+	c.cli(1, "certs", "init", "--dir", c.cluster.Authority())
+	c.check(os.WriteFile(file, []byte("low tide"), 0o600))
+	push := c.command(localtest.Binary(c), "push", file, "--credential", path)
+	push.Env = append(push.Env, "TIDEMARK_HOLDER=")
+	snapshot := c.run(push, 0)
+	c.cli(6, "snapshot", "delete", snapshot, "--yes", "--credential", path)
+	c.cli(6, "certs", "revoke", id, "--yes", "--credential", path)
+	c.cli(2, "certs", "revoke", "node-"+strings.TrimPrefix(id, "host-"), "--yes")
+	c.cli(0, "snapshot", "delete", snapshot, "--yes")
+
+	curl := c.command("curl", "-sS", "--cert", c.cluster.Admin(), "--cacert", filepath.Join(c.cluster.Authority(), certs.PublicFile),
+		"--json", "{}", c.cluster.Nodes()[0].URL+api.AccessServiceListRevokedProcedure)
+	if out := c.run(curl, 0); !strings.Contains(out, `"admin-`) {
+		c.Errorf("curl got %s", out)
+	}
+
+	for _, p := range c.cluster.Processes() {
+		log, err := os.ReadFile(p.Log)
+		c.check(err)
+		for _, secret := range []string{"PRIVATE KEY", c.store.SecretKey, "X-Amz-Signature"} {
+			if bytes.Contains(log, []byte(secret)) || strings.Contains(strings.Join(p.Command, " "), secret) {
+				c.Errorf("%s shows %q in its log or command", p.Name, secret)
+			}
+		}
+	}
+}
