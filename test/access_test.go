@@ -287,7 +287,7 @@ func everyPage(c *cast) {
 		"GET /metrics": anyRole, "GET /trunk": anyRole, "POST /metrics": "admin", "POST /healthz": "admin",
 		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "GET /": "admin", "GET /unheard-of": "admin",
 		"GET /cluster/status": "admin", "POST /cluster/force/0": "admin",
-		"GET /cluster/gossip": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "", "GET /%63luster/raft/0": "",
+		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "", "GET /%63luster/raft/0": "",
 		"GET /cluster/force/../raft/0": "", "GET /tidemark.v1.RepositoryService/../debug/pprof/": "admin",
 	} {
 		method, path, _ := strings.Cut(page, " ")
@@ -376,7 +376,7 @@ func secureCLI(c *cast) {
 	c.cli(1, "certs", "issue", "host", "builder", "--dir", c.cluster.Authority(), "--out", path)
 	c.cli(1, "certs", "init", "--dir", c.cluster.Authority())
 	c.check(os.WriteFile(file, []byte("low tide"), 0o600))
-	push := c.command(localtest.Binary(c), "push", file, "--credential", path)
+	push := c.command(localtest.Binary(c), "push", "disk="+file, "--credential", path)
 	push.Env = append(push.Env, "TIDEMARK_HOLDER=")
 	snapshot := c.run(push, 0)
 	c.cli(6, "snapshot", "delete", snapshot, "--yes", "--credential", path)

@@ -23,7 +23,9 @@ The file has five keys:
   dir = "/var/lib/tidemark-store"
   bucket = "tidemark"
   access_key = "..."
-  secret_key = "..."`,
+  secret_key = "..."
+
+With host_access_key and host_secret_key, it has a second key that can only read layers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			settings, err := config.LoadLocalStore(path)

@@ -10,6 +10,9 @@ type LocalStore struct {
 	Bucket    string `toml:"bucket"`
 	AccessKey string `toml:"access_key"`
 	SecretKey string `toml:"secret_key"`
+	// The hosts' key is optional. It can read layers, and do nothing else.
+	HostAccessKey string `toml:"host_access_key,omitempty"`
+	HostSecretKey string `toml:"host_secret_key,omitempty"`
 }
 
 // LoadLocalStore reads and checks a file.
@@ -18,6 +21,9 @@ func LoadLocalStore(path string) (LocalStore, error) {
 	err := decode(path, &s)
 	if err == nil && (s.Listen == "" || s.Dir == "" || s.Bucket == "" || s.AccessKey == "" || s.SecretKey == "") {
 		err = fmt.Errorf("give listen, dir, bucket, access_key and secret_key")
+	}
+	if err == nil && s.HostAccessKey != "" && (s.HostSecretKey == "" || s.HostAccessKey == s.AccessKey) {
+		err = fmt.Errorf("host_access_key: make it differ from access_key, and give host_secret_key")
 	}
 	if err != nil {
 		return LocalStore{}, fmt.Errorf("config %s: %w", path, err)

@@ -121,6 +121,7 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 		settings := config.LocalStore{Listen: p.Listen, Dir: p.Dir, Bucket: bucket, AccessKey: c.plan.AccessKey, SecretKey: c.plan.SecretKey}
+		settings.HostAccessKey, settings.HostSecretKey = c.plan.HostAccessKey, c.plan.HostSecretKey
 		if err := settings.Save(p.Config); err != nil {
 			return err
 		}

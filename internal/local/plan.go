@@ -27,14 +27,16 @@ const planName = "plan.json"
 // A plan is what a directory remembers, so that its cluster resumes as itself.
 // It has the ports because a node's URL is its name.
 type plan struct {
-	Founders   int    `json:"founders"`
-	Shards     int    `json:"shards"`
-	Port       int    `json:"port"`
-	NodePorts  []int  `json:"node_ports"`
-	StorePorts []int  `json:"store_ports"`
-	AccessKey  string `json:"access_key"`
-	SecretKey  string `json:"secret_key"`
-	Secure     bool   `json:"secure,omitempty"`
+	Founders      int    `json:"founders"`
+	Shards        int    `json:"shards"`
+	Port          int    `json:"port"`
+	NodePorts     []int  `json:"node_ports"`
+	StorePorts    []int  `json:"store_ports"`
+	AccessKey     string `json:"access_key"`
+	SecretKey     string `json:"secret_key"`
+	HostAccessKey string `json:"host_access_key"`
+	HostSecretKey string `json:"host_secret_key"`
+	Secure        bool   `json:"secure,omitempty"`
 
 	// These are for the PostgreSQL engine only.
 	DatabasePorts []int  `json:"database_ports,omitempty"`
@@ -92,12 +94,14 @@ func makePlan(o Options, held ports) (plan, error) {
 
 func newPlan(o Options, held ports) (plan, error) {
 	p := plan{
-		Founders:  cmp.Or(o.Nodes, DefaultNodes),
-		Shards:    cmp.Or(o.Shards, DefaultShards),
-		Port:      o.Port,
-		Secure:    o.Secure,
-		AccessKey: rand.Text(),
-		SecretKey: rand.Text(),
+		Founders:      cmp.Or(o.Nodes, DefaultNodes),
+		Shards:        cmp.Or(o.Shards, DefaultShards),
+		Port:          o.Port,
+		Secure:        o.Secure,
+		AccessKey:     rand.Text(),
+		SecretKey:     rand.Text(),
+		HostAccessKey: rand.Text(),
+		HostSecretKey: rand.Text(),
 	}
 	stores := cmp.Or(o.Stores, 1)
 	switch {

@@ -23,7 +23,7 @@ const (
 type Caller struct {
 	URL        string
 	Repository ids.Repository
-	HTTP       *http.Client // nil for one with no credential
+	HTTP       *http.Client `json:"-"` // nil for one with no credential
 }
 
 // Header returns the headers that name the caller.

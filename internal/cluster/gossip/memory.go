@@ -41,7 +41,7 @@ func (p *Peers) recall() error {
 		p.opts.Log.Warn("ignoring a damaged file; the logs and the other nodes have the same facts", "file", p.opts.File)
 		return nil
 	}
-	if m.Self != p.opts.Self {
+	if m.Self.URL != p.opts.Self.URL || m.Self.Repository != p.opts.Self.Repository {
 		return fmt.Errorf("%s belongs to the node %s of repository %s; use that url and bucket, or an empty dir",
 			filepath.Dir(p.opts.File), m.Self.URL, m.Self.Repository)
 	}

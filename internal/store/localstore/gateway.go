@@ -27,6 +27,7 @@ import (
 type gateway struct {
 	backend.BackendUnsupported
 	bucket string
+	policy []byte // if hosts have a key
 	files  *files
 	posix  *posix.Posix
 	writes *semaphore.Weighted
@@ -59,7 +60,10 @@ func (g *gateway) HeadBucket(context.Context, *s3.HeadBucketInput) (*s3.HeadBuck
 }
 
 func (g *gateway) GetBucketPolicy(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
+	if g.policy == nil {
+		return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
+	}
+	return g.policy, nil
 }
 
 func (g *gateway) GetBucketCors(context.Context, string) ([]byte, error) {

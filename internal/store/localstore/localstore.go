@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // maxWrites bounds the PUTs under way, so that a stalled disk leaves room for
@@ -72,9 +73,14 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 		return err
 	}
 	writes := semaphore.NewWeighted(int64(min(maxWrites, maxConnections/2)))
-	err = embedgw.RunVersityGW(ctx, &gateway{bucket: c.Bucket, files: objects, posix: plain, writes: writes}, &embedgw.Config{
+	backend := &gateway{bucket: c.Bucket, files: objects, posix: plain, writes: writes}
+	if c.HostAccessKey != "" {
+		backend.policy = store.Policy(c.Bucket, c.AccessKey, c.HostAccessKey)
+	}
+	err = embedgw.RunVersityGW(ctx, backend, &embedgw.Config{
 		RootUserAccess:    c.AccessKey,
 		RootUserSecret:    c.SecretKey,
+		IAMService:        newAccounts(c),
 		Ports:             []string{c.Listen},
 		MaxConnections:    maxConnections,
 		MaxRequests:       maxConnections,

@@ -1,0 +1,202 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+// A Finding is the outcome of one of Examine's checks.
+type Finding struct {
+	Check string
+	Err   error // nil if it passed
+}
+
+// An examination writes and deletes only its own keys, which no layer can have.
+type examination struct {
+	*s3
+	key, spare string
+	data       []byte
+	sum        [32]byte
+}
+
+// Examine tries all that Tidemark relies on in a bucket. If hosts is not nil,
+// it is the hosts' own way to the bucket, which must not let them do harm.
+func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding {
+	bucket, err := NewS3(c)
+	if err != nil {
+		return []Finding{{"the store's URL", err}}
+	}
+	e := &examination{s3: bucket.(*s3), key: "tidemark/doctor/" + rand.Text(), data: []byte(rand.Text())}
+	e.spare, e.sum = e.key+"-spare", sha256.Sum256(e.data)
+	if err := e.upload(ctx, e.key, e.data, http.StatusOK); err != nil {
+		return []Finding{{"a presigned PUT works", fmt.Errorf("%w; check the URL, the keys, and that the bucket exists", err)}}
+	}
+	findings := []Finding{
+		{"a presigned PUT works", nil},
+		{"a presigned GET works", e.download(ctx)},
+		{"a PUT can be create-only", e.createOnly(ctx)},
+		{"a PUT is bound to its checksum", e.checksumBinds(ctx)},
+		{"the checksum is kept", e.checksumKept(ctx)},
+		{"nodes can list", e.lists(ctx)},
+		{"nodes can begin, list and abort uploads", e.multipart(ctx)},
+		{"versioning is off", e.unversioned(ctx)},
+		{"strangers and presigned URLs cannot delete", e.closed(ctx)},
+	}
+	if hosts != nil {
+		findings = append(findings, Finding{"hosts cannot delete or overwrite", e.harmless(ctx, *hosts)})
+	}
+	return append(findings, Finding{"nodes can delete", e.deletes(ctx)})
+}
+
+// send returns no error that has the URL, because a presigned one is a secret.
+func send(ctx context.Context, method string, t Transfer, body []byte) (status int, reply []byte, err error) {
+	req, err := http.NewRequestWithContext(ctx, method, t.URL, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, errors.Unwrap(err)
+	}
+	for name, value := range t.Headers {
+		req.Header.Set(name, value)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return 0, nil, errors.Unwrap(err)
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	return resp.StatusCode, reply, err
+}
+
+// expect sends a request, and wants one status.
+func expect(ctx context.Context, method string, t Transfer, body []byte, want int) error {
+	status, _, err := send(ctx, method, t, body)
+	if err == nil && status != want {
+		err = fmt.Errorf("a %s got status %d, not %d", method, status, want)
+	}
+	return err
+}
+
+// advise adds what to do to an error.
+func advise(err error, advice string) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; %s", err, advice)
+}
+
+// upload sends body to a URL that was signed for e.data.
+func (e *examination) upload(ctx context.Context, key string, body []byte, want int) error {
+	t, err := e.PresignPut(key, int64(len(e.data)), e.sum, time.Minute)
+	if err != nil {
+		return err
+	}
+	return expect(ctx, http.MethodPut, t, body, want)
+}
+
+func (e *examination) download(ctx context.Context) error {
+	t, err := e.PresignGet(e.key, time.Minute)
+	if err != nil {
+		return err
+	}
+	status, got, err := send(ctx, http.MethodGet, t, nil)
+	if err == nil && !bytes.Equal(got, e.data) {
+		err = fmt.Errorf("it got status %d, and not the object; allow s3:GetObject", status)
+	}
+	return err
+}
+
+func (e *examination) createOnly(ctx context.Context) error {
+	return advise(e.upload(ctx, e.key, e.data, http.StatusPreconditionFailed), "use a store that honours If-None-Match")
+}
+
+func (e *examination) checksumBinds(ctx context.Context) error {
+	other := bytes.Repeat([]byte{'x'}, len(e.data))
+	return advise(e.upload(ctx, e.spare, other, http.StatusBadRequest), "use a store that checks "+checksumHeader)
+}
+
+func (e *examination) checksumKept(ctx context.Context) error {
+	info, err := e.core.StatObject(ctx, e.bucket, e.key, minio.StatObjectOptions{Checksum: true})
+	if err == nil && info.ChecksumSHA256 != boundTo(0, e.sum)[checksumHeader] {
+		err = errors.New("a HEAD does not return it, so sealing would have to read every byte of every layer")
+	}
+	return err
+}
+
+func (e *examination) lists(ctx context.Context) error {
+	objects, _, err := e.List(ctx, e.key, "")
+	if err == nil && (len(objects) == 0 || objects[0].Key != e.key) {
+		err = errors.New("a new object is not listed")
+	}
+	return advise(err, "allow s3:ListBucket")
+}
+
+func (e *examination) multipart(ctx context.Context) error {
+	upload, err := e.Begin(ctx, e.spare)
+	if err == nil {
+		_, err = e.Uploads(ctx, e.spare)
+		err = errors.Join(err, e.Abort(ctx, upload))
+	}
+	return advise(err, "allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload")
+}
+
+func (e *examination) unversioned(ctx context.Context) error {
+	versioning, err := e.core.GetBucketVersioning(ctx, e.bucket)
+	if err == nil && versioning.Status != "" {
+		return fmt.Errorf("it is %s, so deleted bytes may be kept, and paid for; use a bucket that was never versioned", strings.ToLower(versioning.Status))
+	}
+	return advise(err, "allow s3:GetBucketVersioning")
+}
+
+func (e *examination) closed(ctx context.Context) error {
+	signed, err := e.PresignGet(e.key, time.Minute)
+	if err != nil {
+		return err
+	}
+	bare, _, _ := strings.Cut(signed.URL, "?")
+	return advise(errors.Join(
+		expect(ctx, http.MethodGet, Transfer{URL: bare}, nil, http.StatusForbidden),
+		expect(ctx, http.MethodDelete, Transfer{URL: bare}, nil, http.StatusForbidden),
+		expect(ctx, http.MethodDelete, signed, nil, http.StatusForbidden),
+	), "take away the bucket's public access")
+}
+
+func (e *examination) harmless(ctx context.Context, c config.Store) error {
+	bucket, err := NewS3(c)
+	if err != nil {
+		return err
+	}
+	hosts := bucket.(*s3)
+	_, overwritten := hosts.core.PutObject(ctx, e.bucket, e.key, bytes.NewReader(nil), 0, "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	for verb, err := range map[string]error{"overwrite": overwritten, "delete": hosts.core.RemoveObject(ctx, e.bucket, e.key, minio.RemoveObjectOptions{})} {
+		if err == nil {
+			return fmt.Errorf("their key could %s an object; apply the policy in docs/security.md", verb)
+		} else if code(err) != minio.AccessDenied {
+			return fmt.Errorf("trying to %s with their key: %w", verb, err)
+		}
+	}
+	if hosts.Delete(ctx, []string{e.key})[0] == nil {
+		return errors.New("their key could delete in a batch; apply the policy in docs/security.md")
+	}
+	return nil
+}
+
+func (e *examination) deletes(ctx context.Context) error {
+	if err := errors.Join(e.Delete(ctx, []string{e.key, e.spare})...); err != nil {
+		return advise(err, "allow s3:DeleteObject")
+	}
+	if err := e.Verify(ctx, e.key, int64(len(e.data)), e.sum); !errors.Is(err, ErrMissing) {
+		return errors.Join(errors.New("a deleted object is not said to be missing"), err)
+	}
+	return nil
+}

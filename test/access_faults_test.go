@@ -1,0 +1,104 @@
+package test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// pester tries a revoked credential on one node, as fast as it can, until stop
+// is called. No try may succeed, however soon after the node's start it comes.
+func pester(w *world, node *local.Process, revoked *bearer) (stop func()) {
+	service := api.NewRepositoryServiceClient(revoked.http, node.URL)
+	done, refused := make(chan struct{}), make(chan struct{})
+	refuse := sync.OnceFunc(func() { close(refused) })
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for {
+			switch _, err := service.GetTopology(w.ctx, &api.GetTopologyRequest{}); api.ReasonOf(err) {
+			case api.Unauthenticated:
+				refuse()
+			case "":
+				w.Errorf("%s took the revoked credential %s", node.Name, revoked.ID)
+				refuse()
+				return
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+	})
+	halt := sync.OnceFunc(func() { close(done); wg.Wait() })
+	w.Cleanup(halt)
+	return func() {
+		select {
+		case <-refused:
+		case <-time.After(patience):
+			w.Errorf("%s never said that the credential is revoked", node.Name)
+		}
+		halt()
+	}
+}
+
+// A host works on over TLS while each node is killed in turn. Each comes back
+// refusing a credential that was revoked in its absence, the last with no disk.
+func TestCredentialsThroughFaults(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startSecureCluster(t, 2))
+	var err error
+	w.host, err = w.issue(certs.Order{Role: certs.Host, Name: "worker"}).sdk.Register(w.ctx, "worker", "1")
+	w.check(err)
+	var l load
+	stopLoad := l.start(w, w.publishOnEveryShard())
+	var revoked *bearer
+	for i, node := range w.cluster.Nodes() {
+		name := rand.Text()
+		revoked = w.issue(certs.Order{Role: certs.Host, Name: name})
+		_, err := revoked.sdk.Register(w.ctx, name, "1")
+		w.check(err)
+		node.Kill()
+		w.revoke(revoked)
+		l.waitForProgress(w, "without "+node.Name)
+		if i == 2 {
+			w.check(os.RemoveAll(node.Dir))
+		}
+		stop := pester(w, node, revoked)
+		w.restart(node)
+		stop()
+		l.waitForProgress(w, fmt.Sprint("with ", node.Name, " back"))
+	}
+	frozen := w.cluster.Nodes()[0]
+	frozen.Freeze()
+	l.waitForProgress(w, "with "+frozen.Name+" frozen")
+	frozen.Thaw()
+	w.check(frozen.Ready(w.within(patience)))
+	stopLoad()
+
+	// With the store down, a node remembers what it knew, and serves.
+	node, store := w.cluster.Nodes()[2], w.cluster.Stores()[0]
+	store.Kill()
+	node.Kill()
+	stop := pester(w, node, revoked)
+	w.restart(node)
+	stop()
+	w.restart(store)
+	for _, s := range l.kept {
+		w.restore(s)
+	}
+	if _, err := os.Stat(filepath.Join(node.Dir, "catalog", "members")); err != nil {
+		t.Errorf("a node with a credential does not save the member lists: %v", err)
+	}
+	if holds := w.holds(w.host); len(holds) > 0 {
+		t.Errorf("the host is left with the holds %v", holds)
+	}
+}
