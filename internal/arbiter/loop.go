@@ -13,7 +13,7 @@ const (
 	maxDecisions, maxWrites = 2048, 16384
 	// backgroundShare is how many background decisions each group has room for.
 	backgroundShare = 4
-	maxInFlight     = 2
+	maxInFlight     = 1
 )
 
 type call struct {

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/lni/vfs"
 
@@ -16,8 +15,7 @@ import (
 // tanFS fences Tan as package rows does Pebble.
 type tanFS struct {
 	vfs.FS
-	fuse   *fuse.Fuse
-	newest *atomic.Pointer[paddedFile] // the only log that is still written
+	fuse *fuse.Fuse
 }
 
 func (tanFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
@@ -28,20 +26,7 @@ func (fs tanFS) Create(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if plain, ok := file.(*os.File); ok && filepath.Ext(name) == ".log" {
-		padded := &paddedFile{File: plain}
-		fs.newest.Store(padded)
-		file = padded
-	}
 	return tanFile{file, fs.fuse}, nil
-}
-
-func (fs tanFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, opts...)
-	if newest := fs.newest.Load(); err == nil && newest != nil && newest.Name() == name {
-		file = unpadded{file, io.NewSectionReader(file, 0, newest.size.Load())}
-	}
-	return file, err
 }
 
 // A tanFile is synced when it is closed, because Tan's index may point at its

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lni/dragonboat/v4/config"
 	"github.com/lni/dragonboat/v4/plugin/tan"
@@ -56,7 +55,7 @@ func Open(opts Options) (*Log, error) {
 		return nil, err
 	}
 	var cfg config.NodeHostConfig
-	cfg.Expert.FS = tanFS{vfs.Default, opts.Fuse, new(atomic.Pointer[paddedFile])}
+	cfg.Expert.FS = tanFS{vfs.Default, opts.Fuse}
 	cfg.Expert.LogDB.KVWriteBufferSize = 128 << 10
 	db, err := tan.Factory.Create(cfg, nil, []string{opts.Dir}, nil)
 	if err != nil {
