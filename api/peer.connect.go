@@ -53,6 +53,18 @@ const (
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
+	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
+	// RPC.
+	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
+	// PeerServiceReadKeepersProcedure is the fully-qualified name of the PeerService's ReadKeepers RPC.
+	PeerServiceReadKeepersProcedure = "/tidemark.v1.PeerService/ReadKeepers"
+	// PeerServiceFindHoldsProcedure is the fully-qualified name of the PeerService's FindHolds RPC.
+	PeerServiceFindHoldsProcedure = "/tidemark.v1.PeerService/FindHolds"
+	// PeerServiceReadHoldersProcedure is the fully-qualified name of the PeerService's ReadHolders RPC.
+	PeerServiceReadHoldersProcedure = "/tidemark.v1.PeerService/ReadHolders"
+	// PeerServiceWeighHoldersProcedure is the fully-qualified name of the PeerService's WeighHolders
+	// RPC.
+	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
 	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
 	// RPC.
 	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
@@ -77,6 +89,11 @@ type PeerServiceClient interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
+	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
+	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
+	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
+	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -142,6 +159,36 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		describeNode: connect.NewClient[DescribeNodeRequest, NodeStatus](
+			httpClient,
+			baseURL+PeerServiceDescribeNodeProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DescribeNode")),
+			connect.WithClientOptions(opts...),
+		),
+		readKeepers: connect.NewClient[ReadKeepersRequest, ReadKeepersResponse](
+			httpClient,
+			baseURL+PeerServiceReadKeepersProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadKeepers")),
+			connect.WithClientOptions(opts...),
+		),
+		findHolds: connect.NewClient[FindHoldsRequest, FindHoldsResponse](
+			httpClient,
+			baseURL+PeerServiceFindHoldsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindHolds")),
+			connect.WithClientOptions(opts...),
+		),
+		readHolders: connect.NewClient[ReadHoldersRequest, ReadHoldersResponse](
+			httpClient,
+			baseURL+PeerServiceReadHoldersProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadHolders")),
+			connect.WithClientOptions(opts...),
+		),
+		weighHolders: connect.NewClient[WeighHoldersRequest, ListSuspectsResponse](
+			httpClient,
+			baseURL+PeerServiceWeighHoldersProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("WeighHolders")),
+			connect.WithClientOptions(opts...),
+		),
 		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
 			httpClient,
 			baseURL+PeerServiceStampSnapshotProcedure,
@@ -179,6 +226,11 @@ type peerServiceClient struct {
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
+	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
+	readKeepers        *connect.Client[ReadKeepersRequest, ReadKeepersResponse]
+	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
+	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
+	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	stampSnapshot      *connect.Client[Ticket, TicketResponse]
 	clearSnapshot      *connect.Client[Ticket, TicketResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -257,6 +309,51 @@ func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest
 	return nil, err
 }
 
+// DescribeNode calls tidemark.v1.PeerService.DescribeNode.
+func (c *peerServiceClient) DescribeNode(ctx context.Context, req *DescribeNodeRequest) (*NodeStatus, error) {
+	response, err := c.describeNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadKeepers calls tidemark.v1.PeerService.ReadKeepers.
+func (c *peerServiceClient) ReadKeepers(ctx context.Context, req *ReadKeepersRequest) (*ReadKeepersResponse, error) {
+	response, err := c.readKeepers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindHolds calls tidemark.v1.PeerService.FindHolds.
+func (c *peerServiceClient) FindHolds(ctx context.Context, req *FindHoldsRequest) (*FindHoldsResponse, error) {
+	response, err := c.findHolds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadHolders calls tidemark.v1.PeerService.ReadHolders.
+func (c *peerServiceClient) ReadHolders(ctx context.Context, req *ReadHoldersRequest) (*ReadHoldersResponse, error) {
+	response, err := c.readHolders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WeighHolders calls tidemark.v1.PeerService.WeighHolders.
+func (c *peerServiceClient) WeighHolders(ctx context.Context, req *WeighHoldersRequest) (*ListSuspectsResponse, error) {
+	response, err := c.weighHolders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
 func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
 	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
@@ -303,6 +400,11 @@ type PeerServiceHandler interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
+	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
+	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
+	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
+	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -364,6 +466,36 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceDescribeNodeHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDescribeNodeProcedure,
+		svc.DescribeNode,
+		connect.WithSchema(peerServiceMethods.ByName("DescribeNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadKeepersHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadKeepersProcedure,
+		svc.ReadKeepers,
+		connect.WithSchema(peerServiceMethods.ByName("ReadKeepers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindHoldsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindHoldsProcedure,
+		svc.FindHolds,
+		connect.WithSchema(peerServiceMethods.ByName("FindHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadHoldersHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadHoldersProcedure,
+		svc.ReadHolders,
+		connect.WithSchema(peerServiceMethods.ByName("ReadHolders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceWeighHoldersHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceWeighHoldersProcedure,
+		svc.WeighHolders,
+		connect.WithSchema(peerServiceMethods.ByName("WeighHolders")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceStampSnapshotProcedure,
 		svc.StampSnapshot,
@@ -406,6 +538,16 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
+		case PeerServiceDescribeNodeProcedure:
+			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
+		case PeerServiceReadKeepersProcedure:
+			peerServiceReadKeepersHandler.ServeHTTP(w, r)
+		case PeerServiceFindHoldsProcedure:
+			peerServiceFindHoldsHandler.ServeHTTP(w, r)
+		case PeerServiceReadHoldersProcedure:
+			peerServiceReadHoldersHandler.ServeHTTP(w, r)
+		case PeerServiceWeighHoldersProcedure:
+			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceStampSnapshotProcedure:
 			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
@@ -453,6 +595,26 @@ func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHold
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DescribeNode is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadKeepers is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindHolds is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadHolders is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.WeighHolders is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {

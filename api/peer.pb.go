@@ -612,6 +612,461 @@ func (x *ListHostsResponse) GetMore() bool {
 	return false
 }
 
+// The node that gets this call answers for itself.
+type DescribeNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeNodeRequest) Reset() {
+	*x = DescribeNodeRequest{}
+	mi := &file_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeNodeRequest) ProtoMessage() {}
+
+func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{12}
+}
+
+// For a layer of another shard, it reads this shard's link to it.
+type ReadKeepersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Layers        []string               `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadKeepersRequest) Reset() {
+	*x = ReadKeepersRequest{}
+	mi := &file_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadKeepersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadKeepersRequest) ProtoMessage() {}
+
+func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
+func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadKeepersRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadKeepersRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+type ReadKeepersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keepers       []*Keepers             `protobuf:"bytes,1,rep,name=keepers,proto3" json:"keepers,omitempty"` // one for each layer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadKeepersResponse) Reset() {
+	*x = ReadKeepersResponse{}
+	mi := &file_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadKeepersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadKeepersResponse) ProtoMessage() {}
+
+func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
+func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+type Keepers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relative      *Relative              `protobuf:"bytes,1,opt,name=relative,proto3" json:"relative,omitempty"` // without holds; its layer is absent for a link, and if there is no row
+	Children      []string               `protobuf:"bytes,2,rep,name=children,proto3" json:"children,omitempty"`
+	Holds         []uint64               `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"` // the serials of the hosts' holds
+	Links         []uint32               `protobuf:"varint,4,rep,packed,name=links,proto3" json:"links,omitempty"` // the shards that hold it for children of theirs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keepers) Reset() {
+	*x = Keepers{}
+	mi := &file_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keepers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keepers) ProtoMessage() {}
+
+func (x *Keepers) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
+func (*Keepers) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Keepers) GetRelative() *Relative {
+	if x != nil {
+		return x.Relative
+	}
+	return nil
+}
+
+func (x *Keepers) GetChildren() []string {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *Keepers) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Keepers) GetLinks() []uint32 {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+type FindHoldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Serials       []uint64               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindHoldsRequest) Reset() {
+	*x = FindHoldsRequest{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindHoldsRequest) ProtoMessage() {}
+
+func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
+func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindHoldsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindHoldsRequest) GetSerials() []uint64 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+type FindHoldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"` // without their holders, which only shard 0 can name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindHoldsResponse) Reset() {
+	*x = FindHoldsResponse{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindHoldsResponse) ProtoMessage() {}
+
+func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
+func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindHoldsResponse) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type ReadHoldersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint32               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"` // at most 1,000
+	Suspects      bool                   `protobuf:"varint,2,opt,name=suspects,proto3" json:"suspects,omitempty"`      // in place of numbers: the 1,000 that have been silent for longest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHoldersRequest) Reset() {
+	*x = ReadHoldersRequest{}
+	mi := &file_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHoldersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHoldersRequest) ProtoMessage() {}
+
+func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
+func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadHoldersRequest) GetNumbers() []uint32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *ReadHoldersRequest) GetSuspects() bool {
+	if x != nil {
+		return x.Suspects
+	}
+	return false
+}
+
+type ReadHoldersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holders       map[uint32]*Holder     `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Suspects      int64                  `protobuf:"varint,2,opt,name=suspects,proto3" json:"suspects,omitempty"` // how many there are in all, if they were asked for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHoldersResponse) Reset() {
+	*x = ReadHoldersResponse{}
+	mi := &file_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHoldersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHoldersResponse) ProtoMessage() {}
+
+func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
+func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *ReadHoldersResponse) GetSuspects() int64 {
+	if x != nil {
+		return x.Suspects
+	}
+	return 0
+}
+
+// The reply has a suspect for each number, in order and without its holder.
+type WeighHoldersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Numbers       []uint32               `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeighHoldersRequest) Reset() {
+	*x = WeighHoldersRequest{}
+	mi := &file_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeighHoldersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeighHoldersRequest) ProtoMessage() {}
+
+func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
+func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WeighHoldersRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WeighHoldersRequest) GetNumbers() []uint32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/name.go.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +1078,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +1090,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +1103,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -673,7 +1128,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +1140,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +1153,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -712,7 +1167,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1179,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1192,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -764,7 +1219,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1231,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1244,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -811,7 +1266,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\x10repository.proto\"d\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"d\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\"E\n" +
@@ -842,7 +1297,35 @@ const file_peer_proto_rawDesc = "" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"<\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x15\n" +
+	"\x13DescribeNodeRequest\"B\n" +
+	"\x12ReadKeepersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\"E\n" +
+	"\x13ReadKeepersResponse\x12.\n" +
+	"\akeepers\x18\x01 \x03(\v2\x14.tidemark.v1.KeepersR\akeepers\"\x84\x01\n" +
+	"\aKeepers\x121\n" +
+	"\brelative\x18\x01 \x01(\v2\x15.tidemark.v1.RelativeR\brelative\x12\x1a\n" +
+	"\bchildren\x18\x02 \x03(\tR\bchildren\x12\x14\n" +
+	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12\x14\n" +
+	"\x05links\x18\x04 \x03(\rR\x05links\"B\n" +
+	"\x10FindHoldsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\x04R\aserials\"<\n" +
+	"\x11FindHoldsResponse\x12'\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"J\n" +
+	"\x12ReadHoldersRequest\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\rR\anumbers\x12\x1a\n" +
+	"\bsuspects\x18\x02 \x01(\bR\bsuspects\"\xcb\x01\n" +
+	"\x13ReadHoldersResponse\x12G\n" +
+	"\aholders\x18\x01 \x03(\v2-.tidemark.v1.ReadHoldersResponse.HoldersEntryR\aholders\x12\x1a\n" +
+	"\bsuspects\x18\x02 \x01(\x03R\bsuspects\x1aO\n" +
+	"\fHoldersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.tidemark.v1.HolderR\x05value:\x028\x01\"E\n" +
+	"\x13WeighHoldersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\anumbers\x18\x02 \x03(\rR\anumbers\"<\n" +
 	"\x06Ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x10\n" +
@@ -852,7 +1335,8 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc9\a\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xd9\n" +
+	"\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -862,7 +1346,12 @@ const file_peer_proto_rawDesc = "" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
-	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12A\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12I\n" +
+	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12P\n" +
+	"\vReadKeepers\x12\x1f.tidemark.v1.ReadKeepersRequest\x1a .tidemark.v1.ReadKeepersResponse\x12J\n" +
+	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
+	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
+	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
 	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -880,7 +1369,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
@@ -894,53 +1383,83 @@ var file_peer_proto_goTypes = []any{
 	(*RefuseHolderResponse)(nil),      // 9: tidemark.v1.RefuseHolderResponse
 	(*ListHostsRequest)(nil),          // 10: tidemark.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),         // 11: tidemark.v1.ListHostsResponse
-	(*Ticket)(nil),                    // 12: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 13: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 14: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 15: tidemark.v1.ListShardSnapshotsRequest
-	(*AddLayersRequest)(nil),          // 16: tidemark.v1.AddLayersRequest
-	(*ListHoldsRequest)(nil),          // 17: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 18: tidemark.v1.ListSnapshotsRequest
-	(*ReleaseRequest)(nil),            // 19: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 20: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 21: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 22: tidemark.v1.ReleaseResponse
-	(*ListHoldsResponse)(nil),         // 23: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 24: tidemark.v1.ListSnapshotsResponse
+	(*DescribeNodeRequest)(nil),       // 12: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 13: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 14: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 15: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 16: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 17: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 18: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 19: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 20: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 21: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 22: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 23: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 24: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 25: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 26: tidemark.v1.AddLayersRequest
+	(*Relative)(nil),                  // 27: tidemark.v1.Relative
+	(*Hold)(nil),                      // 28: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 29: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 30: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 31: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 32: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 33: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 34: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 35: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 36: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 37: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 38: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 39: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	16, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	17, // 1: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	18, // 2: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	0,  // 3: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	1,  // 4: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	3,  // 5: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	19, // 6: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 7: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	6,  // 8: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	8,  // 9: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	10, // 10: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	12, // 11: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	12, // 12: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	14, // 13: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	15, // 14: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	20, // 15: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 16: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	21, // 17: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	22, // 18: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 19: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 20: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	9,  // 21: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	11, // 22: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	13, // 23: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	13, // 24: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	23, // 25: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	24, // 26: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	15, // [15:27] is the sub-list for method output_type
-	3,  // [3:15] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	26, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	15, // 1: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	27, // 2: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	28, // 3: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	25, // 4: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	29, // 5: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	30, // 6: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	31, // 7: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 8: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	1,  // 9: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	3,  // 10: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	32, // 11: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	4,  // 12: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	6,  // 13: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	8,  // 14: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	10, // 15: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	12, // 16: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	13, // 17: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	16, // 18: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	18, // 19: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	20, // 20: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	21, // 21: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	21, // 22: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	23, // 23: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	24, // 24: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	33, // 25: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 26: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	34, // 27: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	35, // 28: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 29: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 30: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	9,  // 31: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	11, // 32: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	36, // 33: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	14, // 34: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	17, // 35: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	19, // 36: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	37, // 37: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	22, // 38: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	22, // 39: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	38, // 40: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	39, // 41: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	25, // [25:42] is the sub-list for method output_type
+	8,  // [8:25] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -948,6 +1467,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_insight_proto_init()
 	file_repository_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -955,7 +1475,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -110,6 +110,22 @@ func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (
 	return call(ctx, r, anyShard, (*node).GetTopology, req)
 }
 
+func (r *Router) GetStatus(ctx context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	return call(ctx, r, anyShard, (*node).GetStatus, req)
+}
+
+func (r *Router) ListSuspects(ctx context.Context, req *api.ListSuspectsRequest) (*api.ListSuspectsResponse, error) {
+	return call(ctx, r, firstShard, (*node).ListSuspects, req)
+}
+
+func (r *Router) ExplainLayer(ctx context.Context, req *api.ExplainLayerRequest) (*api.ExplainLayerResponse, error) {
+	return call(ctx, r, shardOf(cmp.Or(req.GetLayer(), req.GetSnapshot())), (*node).ExplainLayer, req)
+}
+
+func (r *Router) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).ListDeletions, req)
+}
+
 func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
 	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).PauseCollector, req)
 }

@@ -9,12 +9,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/version"
 )
 
 // root is the top command. Each command's file adds itself in an init.
 var root = &cobra.Command{
 	Use:           "tidemark",
 	Short:         "A snapshot repository for microVM sandboxes that reclaims storage while users keep working",
+	Version:       version.String(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }

@@ -13,6 +13,7 @@ import (
 
 func init() {
 	var path string
+	var jsonLogs bool
 	cmd := &cobra.Command{
 		Use:     "serve --config FILE",
 		Short:   "Run one node of a cluster",
@@ -30,9 +31,15 @@ func init() {
 				debug.SetGCPercent(400)
 				debug.SetMemoryLimit(1 << 30)
 			}
-			return node.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+			if jsonLogs {
+				logs = slog.NewJSONHandler(os.Stderr, nil)
+			}
+			slog.SetDefault(slog.New(logs)) // for libraries
+			return node.Run(cmd.Context(), c, slog.Default())
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "tidemark.toml", "the node's configuration `file`")
+	cmd.Flags().BoolVar(&jsonLogs, "json", false, "log JSON, one object on each line")
 	root.AddCommand(cmd)
 }

@@ -70,6 +70,15 @@ func (c *codec) text(v *string) {
 	}
 }
 
+// optional reports whether a row's last fields are there. They cost nothing
+// when they are not.
+func (c *codec) optional(set bool) bool {
+	if c.reading {
+		return len(c.data) > 0
+	}
+	return set
+}
+
 // commonKinds take one byte, and no allocation to read. Add to the end only.
 var commonKinds = []string{"memory", "disk", FillerName}
 

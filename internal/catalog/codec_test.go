@@ -28,6 +28,8 @@ func FuzzRows(f *testing.F) {
 		&record{outcome: renamed, shard: 1, serial: 2},
 		&record{outcome: held, serial: 1, holder: 2, layer: 3},
 		&tombstones{layers: []uint64{1, 2}},
+		&queued{serial: 1, why: reason{holderFenced, 2, 3}},
+		&Layer{State: Deleted, end: &end{reason{cause: marked}, 90_000}},
 	) {
 		f.Add(encode(r))
 	}
@@ -71,6 +73,10 @@ func FuzzReads(f *testing.F) {
 		view().Snapshots(Query{Limit: 10})
 		view().Snapshots(Query{Labels: []Label{{"a", "b"}}, Limit: 10})
 		view().AllWatched()
+		view().Keepers(ids.Layer{Serial: 1}, 10)
+		view().FindHolds([]uint64{1})
+		view().Weigh([]uint32{0}, 10)
+		view().Deletions(1, Bookmark{}, 10)
 		view().Holds(0, 0, 10)
 		view().Proposals(From(0), 10)
 		view().DyingLinks(From(0), 10)

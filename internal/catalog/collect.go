@@ -8,14 +8,16 @@ import (
 
 // dropped is the incremental mark: a layer is proposed in the decision that
 // drops a reference to it.
-func (tx *Tx) dropped(serial uint64) {
+func (tx *Tx) dropped(serial uint64, why reason) {
 	if !tx.env.FullMarkOnly {
-		tx.propose(serial)
+		tx.propose(serial, why)
 	}
 }
 
 // propose promises nothing: a proposal may be stale or plain wrong.
-func (tx *Tx) propose(serial uint64) (place uint64) { return tx.enqueue(tableProposed, serial) }
+func (tx *Tx) propose(serial uint64, why reason) (place uint64) {
+	return tx.enqueue(tableProposed, serial, why)
+}
 
 // A Proposal is a layer or link that may be garbage.
 type Proposal struct {
@@ -48,6 +50,7 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 			continue
 		}
 		if l, found := tx.row(p.serial); found && l.State.usable() && !tx.referenced(p.serial) {
+			l.end = &end{why: p.why}
 			tx.condemn(l)
 		}
 	}
@@ -59,9 +62,9 @@ func (tx *Tx) condemn(l Layer) {
 	tx.putLayer(l)
 	if l.isLink {
 		tx.remove(linkToKey(l.Parent))
-		tx.enqueue(tableDyingLink, l.ID.Serial)
+		tx.enqueue(tableDyingLink, l.ID.Serial, reason{})
 	} else {
-		tx.enqueue(tableCondemned, l.ID.Serial)
+		tx.enqueue(tableCondemned, l.ID.Serial, reason{})
 	}
 }
 
@@ -105,9 +108,12 @@ func (tx *Tx) Confirm(gone []Doomed) {
 			continue
 		}
 		if !l.stray {
+			if l.end != nil {
+				l.end.at = tx.env.Now
+			}
 			if l.keeps != 0 {
 				tx.remove(childKey(l.keeps, d.serial))
-				tx.propose(l.keeps)
+				tx.propose(l.keeps, reason{cause: childDeleted, serial: d.serial})
 			}
 			n := &tx.State.Counts
 			n.Layers, n.Bytes = n.Layers-1, n.Bytes-l.Spec.Size
@@ -156,28 +162,35 @@ func (tx *Tx) Pause(reason string) {
 func (tx *Tx) Resume() { tx.State.Paused = "" }
 
 // tombstones are deleted rows that are kept for a window, so that a late
-// request is told "deleted" and not "unknown".
+// request is told "deleted" and not "unknown". They are also the record of
+// deletions; see record.go.
 type tombstones struct {
 	layers, snapshots []uint64
+	at                int64
 }
 
 func (t *tombstones) fields(c *codec) {
 	serial := func(n *uint64, c *codec) { number(c, n) }
 	list(c, &t.layers, serial)
 	list(c, &t.snapshots, serial)
+	if c.optional(t.at != 0) {
+		number(c, &t.at)
+	}
 }
 
 func (tx *Tx) bury(t tombstones) {
+	t.at = tx.env.Now
 	due := uint64(tx.State.Horizon + tx.env.Window)
 	tx.put(in(tableTombstone).serial(due).serial(tx.newSerial()), &t)
 }
 
-// Forget drops about limit tombstones that are due, and reports whether there
-// may be more.
-func (tx *Tx) Forget(limit int) (more bool) {
+// Forget drops about limit tombstones that have been due for some
+// milliseconds, and reports whether there may be more.
+func (tx *Tx) Forget(limit int, overdue int64) (more bool) {
 	var keys []key
 	var due []tombstones
-	from, to := in(tableTombstone).serial(tx.State.forgottenTo), in(tableTombstone).serial(uint64(tx.State.Horizon))
+	through := max(uint64(max(tx.State.Horizon-overdue, 0)), tx.State.forgottenTo)
+	from, to := in(tableTombstone).serial(tx.State.forgottenTo), in(tableTombstone).serial(through)
 	tx.scan(from, to, limit, func(k key, data []byte) {
 		var t tombstones
 		tx.decode(k, data, &t)

@@ -74,11 +74,11 @@ func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
 // Release ends a hold, if it is there. It cannot end a link's hold.
 func (tx *Tx) Release(id ids.Hold) {
 	if id.Holder != linkHolder {
-		tx.release(id)
+		tx.release(id, reason{cause: released})
 	}
 }
 
-func (tx *Tx) release(id ids.Hold) {
+func (tx *Tx) release(id ids.Hold, why reason) {
 	h := Hold{ID: id}
 	if !tx.get(holdKey(id), &h) {
 		return
@@ -89,7 +89,7 @@ func (tx *Tx) release(id ids.Hold) {
 	tx.retire(h.Token)
 	// Most holds end while their snapshot lives. Its deletion will propose the layer.
 	if h.snapshot == 0 || !tx.lives(record{outcome: published, serial: h.snapshot}) {
-		tx.dropped(h.Layer.Serial)
+		tx.dropped(h.Layer.Serial, why)
 	}
 }
 
@@ -272,6 +272,6 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	tx.State.Counts.Snapshots--
 	tx.retire(s.token)
 	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
-	tx.dropped(s.Head.Serial)
+	tx.dropped(s.Head.Serial, reason{cause: snapshotDeleted, serial: id.Serial})
 	return 0
 }

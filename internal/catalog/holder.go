@@ -159,7 +159,7 @@ func (tx *Tx) Drain(limit int) (more bool) {
 	for _, holder := range tx.holdersIn(tableDraining, 0, limit) {
 		holds := tx.Holds(holder, 0, limit)
 		for _, h := range holds {
-			tx.release(h.ID)
+			tx.release(h.ID, reason{holderFenced, h.ID.Serial, holder})
 		}
 		if len(holds) < limit {
 			tx.remove(in(tableDraining).holder(holder))

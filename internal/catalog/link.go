@@ -65,7 +65,7 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 	})
 	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {
 		if link, found := tx.linkTo(req.Parent); found && link.State == Open {
-			tx.propose(link.ID.Serial) // it may never get a child now
+			tx.propose(link.ID.Serial, reason{}) // it may never get a child now
 		}
 	}
 	return tx.addedOf(req, rec, err)
@@ -131,7 +131,7 @@ func (tx *Tx) PinForLink(pin LinkPin) (Hold, error) {
 // ReleaseLink ends the hold of another shard's link, which is dying.
 func (tx *Tx) ReleaseLink(id ids.Hold) {
 	if id.Holder == linkHolder {
-		tx.release(id)
+		tx.release(id, reason{cause: linkReleased})
 	}
 }
 

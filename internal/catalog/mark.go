@@ -65,7 +65,7 @@ func (tx *Tx) Propose(tips []uint64) (place uint64) {
 		return 0
 	}
 	for _, serial := range tips {
-		place = tx.propose(serial)
+		place = tx.propose(serial, reason{cause: marked})
 	}
 	return place
 }
@@ -86,7 +86,7 @@ func (tx *Tx) Checkpoint(p *Pass, after uint64, seen int) {
 }
 
 // Garbage is what a dry run has found so far. It grows with the garbage, not
-// with the catalog.
+// with the catalog. A hold that is put in it counts as released.
 type Garbage map[uint64]bool
 
 // Trace adds a tip to the garbage, with every ancestor that only garbage
@@ -109,7 +109,13 @@ func (v *View) onlyKeptBy(serial uint64, garbage Garbage) bool {
 		only = len(k) > len(keepers) && k[len(keepers)] == byChild && garbage[key(k).lastSerial()]
 		return only
 	}))
-	return only && v.count(in(tableHeld).serial(serial), 1) == 0
+	if held := in(tableHeld).serial(serial); only {
+		v.fail(v.rows.Scan(held, held.end(), func(k, _ []byte) bool {
+			only = garbage[key(k).lastSerial()]
+			return only
+		}))
+	}
+	return only
 }
 
 // Layers reads up to limit layers in every state, in order. It also returns

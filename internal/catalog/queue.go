@@ -24,11 +24,15 @@ type queued struct {
 	place  uint64
 	serial uint64
 	since  int64
+	why    reason // of a proposal
 }
 
 func (q *queued) fields(c *codec) {
 	number(c, &q.serial)
 	number(c, &q.since)
+	if c.optional(q.why != reason{}) {
+		q.why.fields(c)
+	}
 }
 
 // Place returns where the entry is in its queue.
@@ -42,9 +46,9 @@ type Span struct {
 // From returns the span of all places after one.
 func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
 
-func (tx *Tx) enqueue(table byte, serial uint64) (place uint64) {
+func (tx *Tx) enqueue(table byte, serial uint64, why reason) (place uint64) {
 	place = tx.newSerial()
-	tx.put(in(table).serial(place), &queued{serial: serial, since: tx.env.Now})
+	tx.put(in(table).serial(place), &queued{serial: serial, since: tx.env.Now, why: why})
 	return place
 }
 
@@ -72,6 +76,7 @@ func (v *View) queue(table byte, span Span, limit int) []queued {
 type Backlog struct {
 	Proposed, Condemned int
 	OldestCondemned     int64 // Unix milliseconds; 0 if there is none
+	Oldest              int64 // likewise, of all three queues
 }
 
 // Backlog counts each queue, up to a limit.
@@ -80,8 +85,15 @@ func (v *View) Backlog(limit int) Backlog {
 		Proposed:  v.count(in(tableProposed), limit),
 		Condemned: v.count(in(tableCondemned), limit) + v.count(in(tableDyingLink), limit),
 	}
-	for _, q := range v.queue(tableCondemned, From(0), 1) {
-		b.OldestCondemned = q.since
+	for _, table := range []byte{tableCondemned, tableProposed, tableDyingLink} {
+		for _, q := range v.queue(table, From(0), 1) {
+			if table == tableCondemned {
+				b.OldestCondemned = q.since
+			}
+			if b.Oldest == 0 || q.since < b.Oldest {
+				b.Oldest = q.since
+			}
+		}
 	}
 	return b
 }

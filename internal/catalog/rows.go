@@ -52,6 +52,7 @@ type Layer struct {
 	depth uint8  // 1 for a root
 	keeps uint64 // the row that this one is a child of: its parent, or a link to it
 	stray bool   // adopted from the bucket; it keeps nothing
+	end   *end   // once it is condemned, unless it was never more than a stray
 
 	// Copies of ancestors, and the row that has those above them; see chain.go.
 	// A live link has its whole chain here.
@@ -87,6 +88,12 @@ func (l *Layer) fields(c *codec) {
 	}
 	if !l.isLink {
 		l.Spec.fields(c)
+		if c.optional(l.end != nil) {
+			if c.reading {
+				l.end = &end{}
+			}
+			l.end.fields(c)
+		}
 		return
 	}
 	c.fixed(l.token[:])

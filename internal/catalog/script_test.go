@@ -166,7 +166,7 @@ func (s *script) pass(words []string) string {
 	s.decide(func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
 		tx.ExpireTokens(100)
-		tx.Forget(100)
+		tx.Forget(100, 0)
 		horizon = tx.State.Horizon
 	})
 	return fmt.Sprint("horizon trails by ", start.Add(s.monotonic).Sub(time.UnixMilli(horizon)))

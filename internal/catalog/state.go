@@ -8,7 +8,8 @@ import (
 )
 
 // formatVersion changes whenever an older binary would misread the rows.
-const formatVersion = 3
+// This one reads every format from oldestFormat on.
+const formatVersion, oldestFormat = 4, 3
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -103,7 +104,7 @@ func (v *View) State() (s State) {
 	if !found {
 		return s
 	}
-	if ok := decode(data, &s); s.version != formatVersion {
+	if ok := decode(data, &s); s.version < oldestFormat || s.version > formatVersion {
 		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, formatVersion))
 	} else if !ok {
 		v.damaged(in(tableState))

@@ -91,6 +91,9 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		if backlog.OldestCondemned != 0 {
 			status.OldestCondemnedMs = max(tx.Now()-backlog.OldestCondemned, 0)
 		}
+		if backlog.Oldest != 0 {
+			status.OldestGarbageMs = max(tx.Now()-backlog.Oldest, 0)
+		}
 		return status, nil
 	})
 }

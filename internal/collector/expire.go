@@ -20,7 +20,7 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 // expire drops the token records and tombstones that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
-		tokens, tombstones := tx.ExpireTokens(c.Sizes.Batch), tx.Forget(c.Sizes.Batch)
+		tokens, tombstones := tx.ExpireTokens(c.Sizes.Batch), tx.Forget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 		return tokens || tombstones
 	})
 	return restUnless(more, slowRest/4), err

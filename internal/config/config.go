@@ -60,6 +60,8 @@ type Collector struct {
 	// TokenWindow is how long a request can be retried, at least, and how
 	// long a deleted layer or snapshot is remembered.
 	TokenWindow time.Duration `toml:"token_window"`
+	// KeepDeletions is how much longer than that a deletion stays on record.
+	KeepDeletions time.Duration `toml:"keep_deletions"`
 	// MarkRest is the pause between two full marks.
 	MarkRest time.Duration `toml:"mark_rest"`
 	// ReconcileRest is the pause between two listings of the bucket.
@@ -170,6 +172,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:
 		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url, bucket, access_key and secret_key", ids.Spreads)
+	case n.Collector.KeepDeletions < 0:
+		return fmt.Errorf(`collector.keep_deletions: use a duration of "0s" or more`)
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}

@@ -32,5 +32,8 @@ func ParseToken(s string) (Token, error) {
 
 func (t Token) String() string { return uuid.UUID(t).String() }
 
+// Shard returns the shard that was given to TokenAt.
+func (t Token) Shard() Shard { return Shard(be.Uint64(t[:]) % MaxShards) }
+
 // UnixMilli returns the time in the token.
 func (t Token) UnixMilli() int64 { return int64(be.Uint64(t[:]) >> 16) }

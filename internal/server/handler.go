@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
@@ -22,7 +23,8 @@ import (
 func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard) {
 	registry := prometheus.NewRegistry()
 	door := newDoor()
-	registry.MustRegister(door.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Latency: door.latency, Ask: r.describe}
+	registry.MustRegister(r.observer.Metrics(r.leads), door.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	services := calls{Router: r, inbound: true}
 	options := connect.WithHandlerOptions(
@@ -43,7 +45,7 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
 
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, req *http.Request) {
 		if err := rejoined(); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/watch"
 )
@@ -47,6 +48,7 @@ type Router struct {
 	repository ids.Repository
 	engine     engine.Engine
 	client     *peerClient
+	observer   *insight.Observer // set by Mount
 
 	local  [ids.MaxShards]atomic.Pointer[Local]
 	listed atomic.Int32 // shard 0 has listed at least this many

@@ -42,11 +42,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 		holders, reply.NextPageToken = holders[:size], holders[size-1].ID.String()
 	}
 	for _, h := range holders {
-		reply.Holders = append(reply.Holders, &api.Holder{
-			Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
-			Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt,
-			Watched: h.Watched, Suspect: h.Watch.SuspectSince != 0, SuspectSinceUnixMs: h.Watch.SuspectSince, NotFencedBecause: h.Watch.NotFenced,
-		})
+		reply.Holders = append(reply.Holders, holderReply(h))
 	}
 	return reply, err
 }

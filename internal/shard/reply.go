@@ -76,6 +76,14 @@ func transferReply(t store.Transfer) *api.Transfer {
 	return &api.Transfer{Url: t.URL, Headers: t.Headers}
 }
 
+func holderReply(h catalog.Holder) *api.Holder {
+	return &api.Holder{
+		Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
+		Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt,
+		Watched: h.Watched, Suspect: h.Watch.SuspectSince != 0, SuspectSinceUnixMs: h.Watch.SuspectSince, NotFencedBecause: h.Watch.NotFenced,
+	}
+}
+
 func holdReply(h catalog.Hold, holder string) *api.Hold {
 	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Layer.String(), Token: h.Token.String(), Released: h.Released}
 }

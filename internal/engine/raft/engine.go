@@ -230,6 +230,9 @@ func (e *Engine) Leader(id ids.Shard) string { return e.peers.Leader(id) }
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string { return e.peers.URLs() }
 
+// View returns what this node knows of all replicas.
+func (e *Engine) View() cluster.View { return e.peers.View() }
+
 // Shards implements engine.Engine.
 func (e *Engine) Shards() int { return max(e.opts.Config.Shards, len(e.peers.Members())) }
 

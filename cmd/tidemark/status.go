@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the shards, and what silent hosts keep pinned",
+		Long: `Status ends with what needs attention: a node or shard that does not answer, a
+replica that is not ready, a paused collector or a silent host. If there is any, it exits with 1.`,
+		Example: `  tidemark status
+  tidemark status --json | jq -s '.[0].nodes'`,
+		Args: cobra.NoArgs,
+	}
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
+		r.row("repository " + status.Repository)
+		troubles := append(r.nodeTable(status.Nodes), r.shardTable(status.Shards)...)
+		if err := r.object(status, nil); err != nil {
+			return err
+		}
+		if len(status.Shards) > 0 && status.Shards[0].Error == "" {
+			troubles = append(troubles, r.suspectTable(ctx))
+		}
+		if err := errors.Join(troubles...); err != nil {
+			return fmt.Errorf("this needs attention:\n%v", err)
+		}
+		r.row("\nAll is well.")
+		return nil
+	})
+	root.AddCommand(cmd)
+}
+
+func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
+	r.row("")
+	r.row("NODE", "VERSION", "REPLICAS READY", "LAG")
+	for _, n := range nodes {
+		if n.Error != "" {
+			r.row(n.Url, "no answer", "-", "-")
+			troubles = append(troubles, fmt.Errorf("node %s: %s", n.Url, n.Error))
+			continue
+		}
+		var ready, lag int64
+		for _, replica := range n.Replicas {
+			if lag = max(lag, replica.Lag); replica.Ready {
+				ready++
+			} else {
+				troubles = append(troubles, fmt.Errorf("shard %d on %s: %s", replica.Shard, n.Url, cmp.Or(replica.Why, "it is catching up")))
+			}
+		}
+		r.row(n.Url, n.Version, fmt.Sprintf("%d of %d", ready, len(n.Replicas)), lag)
+	}
+	return troubles
+}
+
+func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
+	r.row("")
+	r.row("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE")
+	for id, s := range shards {
+		c := s.Collector
+		if c == nil {
+			r.row(id, "no answer", "-", "-", "-", "-", "-", "-", "-")
+			troubles = append(troubles, fmt.Errorf("shard %d: %s", id, s.Error))
+			continue
+		}
+		if c.Paused != "" {
+			troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s", id, c.Paused))
+		}
+		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
+		r.row(id, s.Leader, c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
+	}
+	return troubles
+}
+
+func (r *remote) suspectTable(ctx context.Context) (trouble error) {
+	silent, err := r.Raw().ListSuspects(ctx, &api.ListSuspectsRequest{})
+	if err == nil {
+		err = r.object(silent, nil)
+	}
+	if err != nil || silent.Count == 0 {
+		return err
+	}
+	r.row("")
+	r.row("SILENT HOST", "HOLDER", "SUSPECT SINCE", "HOLDS", "PINNED")
+	for _, s := range silent.Suspects {
+		r.row(s.Holder.Host, s.Holder.Id, timeOf(s.Holder.SuspectSinceUnixMs), s.Holds, byteCount(s.PinnedBytes))
+	}
+	text := fmt.Sprintf("silent hosts: %d, and fencing them would free at least %s; %s", silent.Count, byteCount(silent.PinnedBytes), silent.Incomplete)
+	return errors.New(strings.TrimSuffix(text, "; "))
+}

@@ -1,0 +1,66 @@
+package insight
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/version"
+)
+
+// Describe says how this node is doing.
+func (o *Observer) Describe() *api.NodeStatus {
+	node := &api.NodeStatus{Url: o.URL, Version: version.String(), Grants: grants(o.Latency)}
+	if replicated, ok := o.Engine.(interface{ View() cluster.View }); ok {
+		node.Replicas = replicas(replicated.View(), o.URL)
+	}
+	return node
+}
+
+// replicas describes only the node's own. The others' reports are older than
+// its own, so their age can hide some lag, but never make any up.
+func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
+	hosted := view.Nodes[self].Hosted
+	for _, shard := range slices.Sorted(maps.Keys(hosted)) {
+		r := hosted[shard]
+		furthest := r.Commit
+		for _, node := range view.Nodes {
+			if node.Live {
+				furthest = max(furthest, node.Hosted[shard].Commit)
+			}
+		}
+		own = append(own, &api.ReplicaStatus{
+			Shard: uint32(shard), State: string(r.State), Why: r.Why, Ready: r.Ready, Lag: int64(furthest - r.Commit),
+		})
+	}
+	return own
+}
+
+// grants adds up the histograms of Pin and AddLayers, whatever their outcome.
+func grants(latency *prometheus.HistogramVec) (sum []*api.LatencyBucket) {
+	series := make(chan prometheus.Metric)
+	go func() {
+		latency.Collect(series)
+		close(series)
+	}()
+	for s := range series {
+		var m dto.Metric
+		if s.Write(&m) != nil || !slices.ContainsFunc(m.Label, namesGrant) {
+			continue
+		}
+		buckets := append(m.Histogram.Bucket, &dto.Bucket{CumulativeCount: m.Histogram.SampleCount})
+		for i, b := range buckets {
+			if i == len(sum) {
+				sum = append(sum, &api.LatencyBucket{UpToMs: 1000 * b.GetUpperBound()})
+			}
+			sum[i].Calls += int64(b.GetCumulativeCount())
+		}
+	}
+	return sum
+}
+
+func namesGrant(l *dto.LabelPair) bool { return l.GetValue() == "Pin" || l.GetValue() == "AddLayers" }

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// maxKeepers bounds the references of one kind that are read for a layer.
+	maxKeepers = 100
+	// maxWeighed bounds the holds that one call weighs.
+	maxWeighed = 5000
+)
+
+// look reads outside the order, so that no grant waits for it. The empty
+// commit before it proves that it misses nothing from before the call (I2).
+func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
+		return nil, err
+	}
+	view := s.Arbiter.Committed()
+	reply, err := read(view)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	return reply, err
+}
+
+// ReadKeepers reads some layers and their references.
+func (s *Shard) ReadKeepers(ctx context.Context, req *api.ReadKeepersRequest) (*api.ReadKeepersResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ReadKeepersResponse, error) {
+		f, reply := newForm("keepers"), &api.ReadKeepersResponse{}
+		for _, id := range req.Layers {
+			reply.Keepers = append(reply.Keepers, s.keepersReply(view, field(f, "layer", id, ids.ParseLayer)))
+		}
+		return reply, f.err
+	})
+}
+
+func (s *Shard) keepersReply(view catalog.Committed, id ids.Layer) *api.Keepers {
+	k := view.Keepers(id, maxKeepers)
+	reply := &api.Keepers{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
+	if l, err := view.Layer(id); err == nil {
+		if reply.Relative.Layer = s.layerReply(l); l.State >= catalog.Condemned {
+			reply.Relative.Deletion = deletionReply(l.Deletion())
+		}
+	}
+	for _, snapshot := range k.Snapshots {
+		snapshot.Labels = nil
+		reply.Relative.Snapshots = append(reply.Relative.Snapshots, snapshotReply(snapshot))
+	}
+	for _, child := range k.Children {
+		reply.Children = append(reply.Children, child.String())
+	}
+	for _, shard := range k.Links {
+		reply.Links = append(reply.Links, uint32(shard))
+	}
+	return reply
+}
+
+// FindHolds reads holds whose holders are not known.
+func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
+		reply := &api.FindHoldsResponse{}
+		for _, h := range view.FindHolds(req.Serials) {
+			reply.Holds = append(reply.Holds, holdReply(h, ""))
+		}
+		return reply, nil
+	})
+}
+
+// ReadHolders reads holders by number, or the suspects. It runs on shard 0.
+func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
+		numbers, reply := req.Numbers, &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
+		if req.Suspects {
+			numbers = view.Suspects()
+			reply.Suspects = int64(len(numbers))
+		}
+		for _, h := range view.HoldersByNumber(numbers[:min(len(numbers), maxPage)]) {
+			reply.Holders[h.ID.Number] = holderReply(h)
+		}
+		return reply, nil
+	})
+}
+
+// WeighHolders says what some holders keep on this shard.
+func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
+		w := view.Weigh(req.Numbers, maxWeighed)
+		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
+		for i := range req.Numbers {
+			reply.Suspects = append(reply.Suspects, &api.Suspect{Holds: w.Holds[i], PinnedBytes: w.Bytes[i]})
+		}
+		if w.Cut {
+			reply.Incomplete = fmt.Sprintf("only %d holds were weighed", maxWeighed)
+		}
+		return reply, nil
+	})
+}
+
+// ListDeletions reads a page of the shard's record.
+func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
+	const tokenForm = "%d.%d"
+	f := newForm("list")
+	size := f.pageSize(req.PageSize)
+	var after catalog.Bookmark
+	if _, err := fmt.Sscanf(req.PageToken, tokenForm, &after.Due, &after.Serial); err != nil && req.PageToken != "" {
+		f.reject("page_token", "it is not from this listing; start again with none")
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListDeletionsResponse, error) {
+		deletions, next := view.Deletions(req.SinceUnixMs, after, size)
+		reply := &api.ListDeletionsResponse{}
+		for _, d := range deletions {
+			reply.Deletions = append(reply.Deletions, deletionReply(d))
+		}
+		if next != (catalog.Bookmark{}) {
+			reply.NextPageToken = fmt.Sprintf(tokenForm, next.Due, next.Serial)
+		}
+		return reply, nil
+	})
+}
+
+func deletionReply(d catalog.Deletion) *api.Deletion {
+	return &api.Deletion{Id: d.ID.String(), UnixMs: d.At, Size: d.Size, Why: d.Why}
+}
