@@ -10,6 +10,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
 .PHONY: build bench-peers demo demo-vm torture race-torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: alerts
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -91,6 +92,10 @@ hardship: race-torture ## Test full disks, overload, pauses and wild callers on 
 
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
+
+alerts: ## Test the alert rules with promtool, which it installs from Debian
+	@command -v promtool >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
+	promtool test rules deploy/alerts_test.yml
 
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant

@@ -52,6 +52,9 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		if l, found := tx.row(p.serial); found && l.State.usable() && !tx.referenced(p.serial) {
 			l.end = &end{why: p.why}
 			tx.condemn(l)
+		} else if l.end != nil && p.why.cause != marked && p.why != l.end.why {
+			l.end.why = p.why // a stale proposal got there before that of the last reference
+			tx.putLayer(l)
 		}
 	}
 	return true
