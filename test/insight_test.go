@@ -134,7 +134,7 @@ func silentHost(w *world) {
 	bobs, bobErr := bob.AddLayers(w.ctx, shared.Layers()[0].Id, sized(16)...)
 	w.check(errors.Join(annErr, bobErr, shared.Release(w.ctx)))
 
-	w.wantText(w.cli(1, "status"), "ann", "12 KiB", bob.ID(), "20 KiB", "silent hosts: 2, and fencing them would free at least 28 KiB")
+	w.waitForStatus(1, "ann", "12 KiB", bob.ID(), "20 KiB", "silent hosts: 2, and fencing them would free at least 28 KiB")
 	eventually(w, "the metrics agree", func() bool { return w.metrics()["tidemark_suspect_pinned_bytes"] == 28<<10 })
 	w.wantText(w.cli(0, "why", base.Layers()[0].Id), "host bob, "+bob.ID()+", suspect")
 
@@ -144,7 +144,17 @@ func silentHost(w *world) {
 	w.waitUntilGone(shared.Layers()...)
 	w.wantText(w.cli(0, "why", bobs.Layers()[0].Id), "a fence ended hold "+bobs.ID())
 	w.wantText(w.cli(0, "audit"), bob.ID()+`  host "bob": "powered off"`, "deleted  "+shared.Layers()[0].Id)
-	eventually(w, "all is well", func() bool { return w.command(localtest.Binary(w), "status").Run() == nil })
+	w.waitForStatus(0, "All is well.")
+}
+
+// waitForStatus waits, because on a busy machine a part may not answer in time.
+func (w *world) waitForStatus(code int, parts ...string) {
+	w.Helper()
+	eventually(w, fmt.Sprintf("status exits with %d and says %q", code, parts), func() bool {
+		cmd := w.command(localtest.Binary(w), "status")
+		out, _ := cmd.CombinedOutput()
+		return cmd.ProcessState.ExitCode() == code && !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(string(out), part) })
+	})
 }
 
 // metrics adds up each metric over its labels and the nodes.
@@ -168,7 +178,10 @@ func metricsOfAlerts(w *world) {
 	s := w.publish("", 1)
 	shard := uint32(shardOf(s.Id))
 	ask(w, w.sdk.Raw().PauseCollector, &api.PauseCollectorRequest{Shard: shard, Reason: "a test"})
-	before := w.metrics()
+	var before int64
+	for shard := range 3 {
+		before += w.collector(shard).DeletedBytes
+	}
 	w.delete(s)
 	var m map[string]float64
 	eventually(w, "the garbage ages", func() bool {
@@ -184,13 +197,13 @@ func metricsOfAlerts(w *world) {
 			}
 		}
 	}
-	w.wantText(w.cli(1, "status"), "deletion is paused: a test")
+	w.waitForStatus(1, "deletion is paused: a test")
 	w.wantText(w.cli(0, "why", s.Head), "No snapshot or hold keeps")
 	ask(w, w.sdk.Raw().ResumeCollector, &api.ResumeCollectorRequest{Shard: shard})
 	eventually(w, "the bytes count as reclaimed", func() bool {
 		m = w.metrics()
 		return m["tidemark_oldest_garbage_seconds"] == 0 && m["tidemark_shard_leading"] == 3 &&
-			m["tidemark_reclaimed_bytes_total"] >= before["tidemark_reclaimed_bytes_total"]+float64(s.layers[0].Spec.Size)
+			m["tidemark_reclaimed_bytes_total"] >= float64(before+s.layers[0].Spec.Size)
 	})
 	w.wantText(w.cli(0, "why", s.Head), "snapshot "+s.Id+" was deleted")
 }
@@ -228,7 +241,7 @@ func recordOutlivesItsLeader(w *world) {
 		w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
 		want = append(want, snapshot)
 	}
-	w.wantText(w.cli(1, "status"), "node "+leader.URL)
+	w.waitForStatus(1, "node "+leader.URL)
 	eventually(w, "the forks are gone", func() bool {
 		return len(ask(w, w.sdk.Raw().ExplainLayer, &api.ExplainLayerRequest{Layer: template.Head}).Relatives) == 1
 	})
