@@ -9,8 +9,8 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: build bench-peers demo demo-vm torture race-torture hardship test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 .PHONY: alerts
+.PHONY: build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -89,6 +89,9 @@ torture-%: build
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
+
+renewal: ## Grow from three nodes to five and back three times, with rolling restarts, in storms of faults
+	go test -tags hardship -count=1 -timeout 30m -v -run RenewalsInStorms ./internal/torture
 
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture

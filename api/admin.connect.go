@@ -58,6 +58,9 @@ const (
 	AdminServiceDryRunMarkProcedure = "/tidemark.v1.AdminService/DryRunMark"
 	// AdminServiceCheckProcedure is the fully-qualified name of the AdminService's Check RPC.
 	AdminServiceCheckProcedure = "/tidemark.v1.AdminService/Check"
+	// AdminServiceSetNodeDutyProcedure is the fully-qualified name of the AdminService's SetNodeDuty
+	// RPC.
+	AdminServiceSetNodeDutyProcedure = "/tidemark.v1.AdminService/SetNodeDuty"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
 	AdminServiceLoadFillerProcedure = "/tidemark.v1.AdminService/LoadFiller"
 )
@@ -73,6 +76,7 @@ type AdminServiceClient interface {
 	GetCollector(context.Context, *GetCollectorRequest) (*GetCollectorResponse, error)
 	DryRunMark(context.Context, *DryRunMarkRequest) (*DryRunMarkResponse, error)
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
+	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -141,6 +145,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Check")),
 			connect.WithClientOptions(opts...),
 		),
+		setNodeDuty: connect.NewClient[SetNodeDutyRequest, SetNodeDutyResponse](
+			httpClient,
+			baseURL+AdminServiceSetNodeDutyProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetNodeDuty")),
+			connect.WithClientOptions(opts...),
+		),
 		loadFiller: connect.NewClient[LoadFillerRequest, LoadFillerResponse](
 			httpClient,
 			baseURL+AdminServiceLoadFillerProcedure,
@@ -161,6 +171,7 @@ type adminServiceClient struct {
 	getCollector    *connect.Client[GetCollectorRequest, GetCollectorResponse]
 	dryRunMark      *connect.Client[DryRunMarkRequest, DryRunMarkResponse]
 	check           *connect.Client[CheckRequest, CheckResponse]
+	setNodeDuty     *connect.Client[SetNodeDutyRequest, SetNodeDutyResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
 }
 
@@ -245,6 +256,15 @@ func (c *adminServiceClient) Check(ctx context.Context, req *CheckRequest) (*Che
 	return nil, err
 }
 
+// SetNodeDuty calls tidemark.v1.AdminService.SetNodeDuty.
+func (c *adminServiceClient) SetNodeDuty(ctx context.Context, req *SetNodeDutyRequest) (*SetNodeDutyResponse, error) {
+	response, err := c.setNodeDuty.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LoadFiller calls tidemark.v1.AdminService.LoadFiller.
 func (c *adminServiceClient) LoadFiller(ctx context.Context, req *LoadFillerRequest) (*LoadFillerResponse, error) {
 	response, err := c.loadFiller.CallUnary(ctx, connect.NewRequest(req))
@@ -265,6 +285,7 @@ type AdminServiceHandler interface {
 	GetCollector(context.Context, *GetCollectorRequest) (*GetCollectorResponse, error)
 	DryRunMark(context.Context, *DryRunMarkRequest) (*DryRunMarkResponse, error)
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
+	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -329,6 +350,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Check")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetNodeDutyHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetNodeDutyProcedure,
+		svc.SetNodeDuty,
+		connect.WithSchema(adminServiceMethods.ByName("SetNodeDuty")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceLoadFillerHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceLoadFillerProcedure,
 		svc.LoadFiller,
@@ -355,6 +382,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDryRunMarkHandler.ServeHTTP(w, r)
 		case AdminServiceCheckProcedure:
 			adminServiceCheckHandler.ServeHTTP(w, r)
+		case AdminServiceSetNodeDutyProcedure:
+			adminServiceSetNodeDutyHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
 			adminServiceLoadFillerHandler.ServeHTTP(w, r)
 		default:
@@ -400,6 +429,10 @@ func (UnimplementedAdminServiceHandler) DryRunMark(context.Context, *DryRunMarkR
 
 func (UnimplementedAdminServiceHandler) Check(context.Context, *CheckRequest) (*CheckResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.Check is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.SetNodeDuty is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error) {

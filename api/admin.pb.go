@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Duty int32
+
+const (
+	Duty_DUTY_UNSPECIFIED Duty = 0
+	Duty_DUTY_IN_SERVICE  Duty = 1
+	Duty_DUTY_DRAINING    Duty = 2 // its replicas move to other nodes
+	Duty_DUTY_REMOVED     Duty = 3 // likewise, and then it is no longer listed
+)
+
+// Enum value maps for Duty.
+var (
+	Duty_name = map[int32]string{
+		0: "DUTY_UNSPECIFIED",
+		1: "DUTY_IN_SERVICE",
+		2: "DUTY_DRAINING",
+		3: "DUTY_REMOVED",
+	}
+	Duty_value = map[string]int32{
+		"DUTY_UNSPECIFIED": 0,
+		"DUTY_IN_SERVICE":  1,
+		"DUTY_DRAINING":    2,
+		"DUTY_REMOVED":     3,
+	}
+)
+
+func (x Duty) Enum() *Duty {
+	p := new(Duty)
+	*p = x
+	return p
+}
+
+func (x Duty) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Duty) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Duty) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x Duty) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Duty.Descriptor instead.
+func (Duty) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{0}
+}
+
 // Stops condemning and deleting until ResumeCollector, across failovers. A batch of DELETEs
 // that was already taken from the queue may still land.
 type PauseCollectorRequest struct {
@@ -801,6 +853,104 @@ func (x *CheckResponse) GetProblems() []string {
 	return nil
 }
 
+// Takes a node out of service, or puts it back. It names no shard. Repeat it until no shard is
+// left: a node that is to be removed only drains until then.
+type SetNodeDutyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"` // its URL
+	Duty          Duty                   `protobuf:"varint,2,opt,name=duty,proto3,enum=tidemark.v1.Duty" json:"duty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeDutyRequest) Reset() {
+	*x = SetNodeDutyRequest{}
+	mi := &file_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeDutyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeDutyRequest) ProtoMessage() {}
+
+func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeDutyRequest.ProtoReflect.Descriptor instead.
+func (*SetNodeDutyRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetNodeDutyRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *SetNodeDutyRequest) GetDuty() Duty {
+	if x != nil {
+		return x.Duty
+	}
+	return Duty_DUTY_UNSPECIFIED
+}
+
+type SetNodeDutyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"` // that have a replica on the node
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeDutyResponse) Reset() {
+	*x = SetNodeDutyResponse{}
+	mi := &file_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeDutyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeDutyResponse) ProtoMessage() {}
+
+func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeDutyResponse.ProtoReflect.Descriptor instead.
+func (*SetNodeDutyResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetNodeDutyResponse) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // Adds sealed layers that have no objects, to measure a big catalog. Their kind is "filler".
 // Nodes refuse it unless `testing.filler` is set.
 type LoadFillerRequest struct {
@@ -815,7 +965,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +977,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +990,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -883,7 +1033,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1045,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1058,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -950,7 +1100,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1112,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1125,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -1045,7 +1195,12 @@ const file_admin_proto_rawDesc = "" +
 	"\aobjects\x18\x03 \x01(\x03R\aobjects\x12\x16\n" +
 	"\x06strays\x18\x04 \x01(\x03R\x06strays\x12#\n" +
 	"\rproblem_count\x18\x05 \x01(\x03R\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"\x84\x01\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\"O\n" +
+	"\x12SetNodeDutyRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
+	"\x04duty\x18\x02 \x01(\x0e2\x11.tidemark.v1.DutyR\x04duty\"-\n" +
+	"\x13SetNodeDutyResponse\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x84\x01\n" +
 	"\x11LoadFillerRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1057,7 +1212,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x18\n" +
 	"\apublish\x18\x04 \x01(\bR\apublish\"7\n" +
 	"\x12LoadFillerResponse\x12!\n" +
-	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial2\xc8\x06\n" +
+	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*V\n" +
+	"\x04Duty\x12\x14\n" +
+	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
+	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
+	"\fDUTY_REMOVED\x10\x032\x9a\a\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -1068,7 +1228,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fGetCollector\x12 .tidemark.v1.GetCollectorRequest\x1a!.tidemark.v1.GetCollectorResponse\x12M\n" +
 	"\n" +
 	"DryRunMark\x12\x1e.tidemark.v1.DryRunMarkRequest\x1a\x1f.tidemark.v1.DryRunMarkResponse\x12>\n" +
-	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12M\n" +
+	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12P\n" +
+	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12M\n" +
 	"\n" +
 	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1084,62 +1245,69 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_admin_proto_goTypes = []any{
-	(*PauseCollectorRequest)(nil),   // 0: tidemark.v1.PauseCollectorRequest
-	(*PauseCollectorResponse)(nil),  // 1: tidemark.v1.PauseCollectorResponse
-	(*ResumeCollectorRequest)(nil),  // 2: tidemark.v1.ResumeCollectorRequest
-	(*ResumeCollectorResponse)(nil), // 3: tidemark.v1.ResumeCollectorResponse
-	(*GetCollectorRequest)(nil),     // 4: tidemark.v1.GetCollectorRequest
-	(*GetCollectorResponse)(nil),    // 5: tidemark.v1.GetCollectorResponse
-	(*GetStatusRequest)(nil),        // 6: tidemark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 7: tidemark.v1.GetStatusResponse
-	(*ShardStatus)(nil),             // 8: tidemark.v1.ShardStatus
-	(*DryRunMarkRequest)(nil),       // 9: tidemark.v1.DryRunMarkRequest
-	(*DryRunMarkResponse)(nil),      // 10: tidemark.v1.DryRunMarkResponse
-	(*CheckRequest)(nil),            // 11: tidemark.v1.CheckRequest
-	(*CheckResponse)(nil),           // 12: tidemark.v1.CheckResponse
-	(*LoadFillerRequest)(nil),       // 13: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 14: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 15: tidemark.v1.LoadFillerResponse
-	(*NodeStatus)(nil),              // 16: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 17: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 18: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 19: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 20: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 21: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 22: tidemark.v1.ListDeletionsResponse
+	(Duty)(0),                       // 0: tidemark.v1.Duty
+	(*PauseCollectorRequest)(nil),   // 1: tidemark.v1.PauseCollectorRequest
+	(*PauseCollectorResponse)(nil),  // 2: tidemark.v1.PauseCollectorResponse
+	(*ResumeCollectorRequest)(nil),  // 3: tidemark.v1.ResumeCollectorRequest
+	(*ResumeCollectorResponse)(nil), // 4: tidemark.v1.ResumeCollectorResponse
+	(*GetCollectorRequest)(nil),     // 5: tidemark.v1.GetCollectorRequest
+	(*GetCollectorResponse)(nil),    // 6: tidemark.v1.GetCollectorResponse
+	(*GetStatusRequest)(nil),        // 7: tidemark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 8: tidemark.v1.GetStatusResponse
+	(*ShardStatus)(nil),             // 9: tidemark.v1.ShardStatus
+	(*DryRunMarkRequest)(nil),       // 10: tidemark.v1.DryRunMarkRequest
+	(*DryRunMarkResponse)(nil),      // 11: tidemark.v1.DryRunMarkResponse
+	(*CheckRequest)(nil),            // 12: tidemark.v1.CheckRequest
+	(*CheckResponse)(nil),           // 13: tidemark.v1.CheckResponse
+	(*SetNodeDutyRequest)(nil),      // 14: tidemark.v1.SetNodeDutyRequest
+	(*SetNodeDutyResponse)(nil),     // 15: tidemark.v1.SetNodeDutyResponse
+	(*LoadFillerRequest)(nil),       // 16: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 17: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 18: tidemark.v1.LoadFillerResponse
+	(*NodeStatus)(nil),              // 19: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 20: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 21: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 22: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 23: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 24: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 25: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	16, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	8,  // 1: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	5,  // 2: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	14, // 3: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	6,  // 4: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	17, // 5: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	18, // 6: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	19, // 7: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	0,  // 8: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	2,  // 9: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	4,  // 10: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	9,  // 11: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	11, // 12: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	13, // 13: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	7,  // 14: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	20, // 15: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	21, // 16: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	22, // 17: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	1,  // 18: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	3,  // 19: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	5,  // 20: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	10, // 21: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	12, // 22: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	15, // 23: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	14, // [14:24] is the sub-list for method output_type
-	4,  // [4:14] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	19, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	9,  // 1: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	6,  // 2: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	0,  // 3: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	17, // 4: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	7,  // 5: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	20, // 6: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	21, // 7: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	22, // 8: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	1,  // 9: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	3,  // 10: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	5,  // 11: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	10, // 12: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	12, // 13: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	14, // 14: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	16, // 15: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	8,  // 16: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	23, // 17: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	24, // 18: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	25, // 19: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	2,  // 20: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	4,  // 21: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	6,  // 22: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	11, // 23: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	13, // 24: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	15, // 25: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	18, // 26: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	16, // [16:27] is the sub-list for method output_type
+	5,  // [5:16] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1153,13 +1321,14 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,
+		EnumInfos:         file_admin_proto_enumTypes,
 		MessageInfos:      file_admin_proto_msgTypes,
 	}.Build()
 	File_admin_proto = out.File

@@ -149,3 +149,7 @@ func (r *Router) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckRe
 func (r *Router) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
 	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).LoadFiller, req)
 }
+
+func (r *Router) SetNodeDuty(ctx context.Context, req *api.SetNodeDutyRequest) (*api.SetNodeDutyResponse, error) {
+	return call(ctx, r, anyShard, (*node).SetNodeDuty, req)
+}

@@ -131,8 +131,9 @@ type Digest struct {
 // A Report is what a node says about itself.
 type Report struct {
 	URL              string
-	Shards, Replicas int  // from its configuration
-	Full             bool `json:",omitempty"` // its disk is
+	Zone             string `json:",omitempty"`
+	Shards, Replicas int    // from its configuration
+	Full             bool   `json:",omitempty"` // its disk is
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
@@ -141,6 +142,7 @@ type Report struct {
 // A Node is what is known of one node.
 type Node struct {
 	Report
+	Duty   Duty
 	Asked  time.Time     // when Report was asked for; zero if there is none
 	Live   bool          // it answered the last time that it was asked
 	Silent time.Duration // how long it has failed to; 0 until it first fails

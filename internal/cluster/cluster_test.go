@@ -97,15 +97,17 @@ func (f *fleet) set(shard ids.Shard, members Members) {
 	}
 }
 
-// settle returns how many replicas were added.
-func (f *fleet) settle(t *testing.T) (added int) {
+// carryOut returns how many replicas were added.
+func (f *fleet) carryOut(t *testing.T) (added int) {
 	for shard, charter, ok := f.NextCharter(); ok; shard, charter, ok = f.NextCharter() {
 		f.set(shard, charter)
 	}
 	for changes := f.Changes(time.Minute); len(changes) > 0; changes = f.Changes(time.Minute) {
 		for shard, c := range changes {
 			next := Members{Version: f.Members[shard].Version + 1, Voters: maps.Clone(f.Members[shard].Voters)}
-			if c.Action == Remove && f.Nodes[c.URL].Live && len(next.Voters) <= f.replicas {
+			// With no node to spare, a drained voter goes all the same.
+			irreplaceable := f.leaving(c.URL) && len(f.spares(f.Members[shard])) == 0
+			if c.Action == Remove && f.Nodes[c.URL].Live && !irreplaceable && len(next.Voters) <= f.replicas {
 				t.Fatalf("shard %d loses a working voter of %+v", shard, next)
 			}
 			switch c.Action {
@@ -122,8 +124,14 @@ func (f *fleet) settle(t *testing.T) (added int) {
 			}
 		}
 	}
+	return added
+}
+
+// settle is carryOut for a fleet that should end up even.
+func (f *fleet) settle(t *testing.T) int {
+	added := f.carryOut(t)
 	f.wantEven(t, "replicas", f.loads())
-	live := len(f.spares(Members{}, nil))
+	live := len(f.spares(Members{}))
 	for shard, members := range f.Members {
 		lost := slices.ContainsFunc(slices.Collect(maps.Values(members.Voters)), func(url string) bool { return !f.Nodes[url].Live })
 		if lost || len(members.Voters) != min(f.replicas, live) {

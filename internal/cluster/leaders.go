@@ -17,7 +17,7 @@ func (v View) Leaders() map[ids.Shard]string {
 			continue
 		}
 		s.fit[shard] = v.fitToLead(shard)
-		if v.Nodes[url].Full && len(s.fit[shard]) > 0 {
+		if !v.willing(url) && len(s.fit[shard]) > 0 {
 			url = s.fit[shard][0]
 		}
 		s.shards = append(s.shards, shard)
@@ -32,7 +32,7 @@ func (v View) Leaders() map[ids.Shard]string {
 
 func (v View) fitToLead(shard ids.Shard) (urls []string) {
 	for id, url := range v.Members[shard].Voters {
-		if v.replica(shard, id, url).Ready && !v.Nodes[url].Full {
+		if v.replica(shard, id, url).Ready && v.willing(url) {
 			urls = append(urls, url)
 		}
 	}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type Change struct {
 // it gets its share of them.
 const charterPatience = 10 * time.Second
 
+// fewestVoters is how many must be left for a voter to go with no replacement.
+const fewestVoters = 3
+
 // loads counts the replicas on each node.
 type loads map[string]int
 
@@ -48,13 +52,33 @@ func (v View) loads() loads {
 
 func (l loads) compare(a, b string) int { return cmp.Or(cmp.Compare(l[a], l[b]), cmp.Compare(a, b)) }
 
-// spares returns the nodes that could take a replica, the least loaded first.
-func (v View) spares(members Members, l loads) []string {
-	urls := slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
-		return !v.Nodes[url].Live || v.Nodes[url].Full || members.At(url) != 0
+// willing reports whether a node may be given more to do.
+func (v View) willing(url string) bool { return !v.Nodes[url].Full && !v.leaving(url) }
+
+// crowd counts those of some nodes that are in the same zone as url. A node
+// with no zone is in one of its own.
+func (v View) crowd(url string, among []string) (n int) {
+	for _, other := range among {
+		if zone := v.Nodes[url].Zone; other == url || zone != "" && v.Nodes[other].Zone == zone {
+			n++
+		}
+	}
+	return n
+}
+
+// byFit orders nodes as homes for a replica beside others: the emptier zone
+// first, and then the lighter load.
+func (v View) byFit(others []string, l loads) func(a, b string) int {
+	return func(a, b string) int {
+		return cmp.Or(cmp.Compare(v.crowd(a, others), v.crowd(b, others)), l.compare(a, b))
+	}
+}
+
+// spares returns the nodes that could take a replica.
+func (v View) spares(members Members) []string {
+	return slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
+		return !v.Nodes[url].Live || !v.willing(url) || members.At(url) != 0
 	})
-	slices.SortFunc(urls, l.compare)
-	return urls
 }
 
 // NextCharter places the first shard that is wanted and has no members yet.
@@ -67,8 +91,12 @@ func (v View) NextCharter() (ids.Shard, Members, bool) {
 	shards, replicas := v.Wanted()
 	for shard := range ids.Shard(shards) {
 		if _, ok := v.Members[shard]; !ok {
-			urls := v.spares(Members{}, v.loads())
-			return shard, Charter(urls[:min(replicas, len(urls))]), len(urls) > 0
+			var urls []string
+			load := v.loads()
+			for spares := v.spares(Members{}); len(spares) > 0 && len(urls) < replicas; spares = v.spares(Charter(urls)) {
+				urls = append(urls, slices.MinFunc(spares, v.byFit(urls, load)))
+			}
+			return shard, Charter(urls), len(urls) > 0
 		}
 	}
 	return 0, Members{}, false
@@ -101,7 +129,11 @@ type planner struct {
 	replaceAfter time.Duration
 }
 
-func (p planner) gone(url string) bool { return p.Nodes[url].Silent >= p.replaceAfter }
+// gone does not wait for a node that is to leave anyway.
+func (p planner) gone(url string) bool {
+	silent := p.Nodes[url].Silent
+	return silent >= p.replaceAfter || silent > 0 && p.leaving(url)
+}
 
 func (p planner) allReady(shard ids.Shard) bool {
 	for id, url := range p.Members[shard].Voters {
@@ -112,64 +144,70 @@ func (p planner) allReady(shard ids.Shard) bool {
 	return true
 }
 
-func (p planner) busiest(members Members) (busiest string) {
-	for _, url := range members.Voters {
-		if busiest == "" || p.load.compare(url, busiest) > 0 {
-			busiest = url
-		}
+// surplus returns the voter that a shard can best do without.
+func (p planner) surplus(voters []string) string {
+	if leaving := slices.DeleteFunc(slices.Clone(voters), func(url string) bool { return !p.leaving(url) }); len(leaving) > 0 {
+		return slices.Min(leaving)
 	}
-	return busiest
+	return slices.MaxFunc(voters, p.byFit(voters, p.load))
 }
 
-// bestMove begins the move that closes the widest gap between two nodes' loads.
+// bestMove begins the move that does most to spread a shard over zones, or else
+// closes the widest gap between two nodes' loads. It foresees which voter
+// shrink will then remove, so that no move is undone.
 func (p planner) bestMove() (move map[ids.Shard]Change) {
-	widest := 1
+	best := []int{0, 1}
 	for _, shard := range sortedKeys(p.Members) {
 		members := p.Members[shard]
-		if spares := p.spares(members, p.load); len(spares) > 0 {
-			if gap := p.load[p.busiest(members)] - p.load[spares[0]]; gap > widest {
-				widest, move = gap, map[ids.Shard]Change{shard: {Add, members.NextID(), spares[0]}}
+		for _, spare := range p.spares(members) {
+			voters := append(slices.Collect(maps.Values(members.Voters)), spare)
+			p.load[spare]++
+			victim := p.surplus(voters)
+			p.load[spare]--
+			gain := []int{p.crowd(victim, voters) - p.crowd(spare, voters), p.load[victim] - p.load[spare]}
+			if slices.Compare(gain, best) > 0 {
+				best, move = gain, map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
 			}
 		}
 	}
 	return move
 }
 
-// repair returns the next step towards the wanted number of working voters.
+// repair returns the next step towards the wanted number of voters that work
+// and are to stay.
 func (p planner) repair(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
-	working := 0
-	for _, url := range members.Voters {
-		if !p.gone(url) {
-			working++
-		}
-	}
+	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), p.gone)
 	// A lost voter only raises the majority, so it goes as soon as three others
 	// are left, even with no spare to take its place.
-	if len(members.Voters) > p.replicas || working >= 3 && working < len(members.Voters) {
+	if len(members.Voters) > p.replicas || len(working) >= fewestVoters && len(working) < len(members.Voters) {
 		return p.shrink(shard)
 	}
 	for _, id := range sortedKeys(members.Learners) {
 		url := members.Learners[id]
-		if r := p.replica(shard, id, url); r.Ready && r.Version == members.Version {
+		if r := p.replica(shard, id, url); r.Ready && r.Version == members.Version && !p.leaving(url) {
 			return Change{Promote, id, url}, true
-		} else if p.gone(url) || p.Nodes[url].Full {
+		} else if p.gone(url) || !p.willing(url) {
 			return Change{Remove, id, url}, true
 		}
 	}
-	spares := p.spares(members, p.load)
-	if working >= p.replicas || len(members.Learners) > 0 || len(spares) == 0 {
-		return Change{}, false
+	staying, spares := slices.DeleteFunc(working, p.leaving), p.spares(members)
+	switch {
+	case len(staying) >= p.replicas || len(members.Learners) > 0:
+	case len(spares) > 0:
+		spare := slices.MinFunc(spares, p.byFit(staying, p.load))
+		p.load[spare]++
+		return Change{Add, members.NextID(), spare}, true
+	case len(staying) >= fewestVoters && len(staying) < len(members.Voters):
+		return p.shrink(shard)
 	}
-	p.load[spares[0]]++
-	return Change{Add, members.NextID(), spares[0]}, true
+	return Change{}, false
 }
 
-// shrink removes the voter that has been silent longest, or else the one on
-// the busiest node.
+// shrink removes the voter that has been silent longest, or else the surplus one.
 func (p planner) shrink(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
-	victim := p.busiest(members)
+	victim := p.surplus(slices.Collect(maps.Values(members.Voters)))
 	for _, url := range members.Voters {
 		if p.Nodes[url].Silent > p.Nodes[victim].Silent {
 			victim = url

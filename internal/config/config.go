@@ -27,7 +27,11 @@ type Node struct {
 	// Founders are the URLs of the cluster's first nodes, the same on every
 	// node. A node that is not among them joins through them.
 	Founders []string `toml:"founders"`
-	Shards   int      `toml:"shards"`
+	// Join has more nodes to join through, for when the founders have been removed.
+	Join []string `toml:"join,omitempty"`
+	// Zone names what may fail together. A shard's replicas spread over zones.
+	Zone   string `toml:"zone,omitempty"`
+	Shards int    `toml:"shards"`
 	// Replicas is how many copies each shard should have, if there are that many nodes.
 	Replicas int `toml:"replicas"`
 	// ReplaceAfter is how long a node is silent before its replicas move to others.
@@ -150,6 +154,11 @@ func (n *Node) complete() error {
 			return fmt.Errorf("founders: %s is there twice; list each node once", founder)
 		}
 		seen[founder] = true
+	}
+	for _, other := range n.Join {
+		if _, err := parseURL("join", other); err != nil {
+			return err
+		}
 	}
 	for _, s := range n.Stores {
 		if _, err := parseURL("store.url", s.URL); err != nil {

@@ -139,7 +139,7 @@ func (c *Cluster) prepare() error {
 		}
 	}
 	for i := range c.nodes {
-		if err := c.configureNode(i); err != nil {
+		if err := c.configureNode(i, nil); err != nil {
 			return err
 		}
 	}
@@ -182,13 +182,13 @@ func (c *Cluster) appendNode(port int) error {
 	return err
 }
 
-func (c *Cluster) configureNode(i int) error {
+func (c *Cluster) configureNode(i int, join []string) error {
 	p, settings := c.nodes[i], config.Default()
 	settings.URL, settings.Listen, settings.Dir = p.URL, p.Listen, p.Dir
-	settings.Shards, settings.Stores = c.plan.Shards, c.Buckets()
 	if c.plan.Secure {
 		settings.Credential = c.credential(certs.Node)
 	}
+	settings.Shards, settings.Stores, settings.Join = c.plan.Shards, c.Buckets(), join
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)
 	}
@@ -214,17 +214,17 @@ func startAll(ctx context.Context, processes []*Process) error {
 	return waits.Wait()
 }
 
-// AddNode starts a node that joins through the founders. It does not wait for
-// the node to be Ready. The node is part of the cluster when that resumes.
-func (c *Cluster) AddNode() (*Process, error) {
-	p, err := c.extend()
+// AddNode starts a node that joins through the founders and any others. It does
+// not wait for the node to be Ready. The node is part of the cluster when that resumes.
+func (c *Cluster) AddNode(join ...string) (*Process, error) {
+	p, err := c.extend(join)
 	if err != nil {
 		return nil, err
 	}
 	return p, p.Start()
 }
 
-func (c *Cluster) extend() (*Process, error) {
+func (c *Cluster) extend(join []string) (*Process, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i := len(c.nodes)
@@ -236,7 +236,7 @@ func (c *Cluster) extend() (*Process, error) {
 		return nil, err
 	}
 	c.plan.NodePorts = append(c.plan.NodePorts, port)
-	return c.nodes[i], errors.Join(c.plan.save(c.options.Dir), c.configureNode(i))
+	return c.nodes[i], errors.Join(c.plan.save(c.options.Dir), c.configureNode(i, join))
 }
 
 // Nodes returns the nodes, running or not, the founders first.

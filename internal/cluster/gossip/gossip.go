@@ -31,9 +31,9 @@ const (
 
 // Options configure Peers.
 type Options struct {
-	Self     Caller
-	Founders []string
-	File     string // keeps what was heard across restarts
+	Self  Caller
+	Seeds []string // are asked for ever, unless they are removed
+	File  string   // keeps what was heard across restarts
 	// ForgetAfter is how long a silent node that has no replicas stays known.
 	ForgetAfter time.Duration
 	// Report describes this node, all but its URL and Members.
@@ -50,6 +50,7 @@ type Peers struct {
 	mu      sync.Mutex
 	peers   map[string]*peer
 	members map[ids.Shard]cluster.Members // replaced, never changed
+	orders  map[string]cluster.Order      // likewise
 	serial  uint64                        // names the state of our own report
 	news    chan struct{}                 // closed when serial changes
 	changed chan struct{}                 // closed when the view does
@@ -57,6 +58,7 @@ type Peers struct {
 
 type peer struct {
 	node        cluster.Node
+	orders      map[string]cluster.Order // that it last said it has
 	silentSince time.Time
 	watched     bool
 }
@@ -66,16 +68,18 @@ type message struct {
 	cluster.Report
 	Serial uint64
 	Live   []string
+	Orders map[string]cluster.Order `json:",omitempty"`
 }
 
 // Open recalls what the node knew when it last ran.
 func Open(opts Options) (*Peers, error) {
 	p := &Peers{
 		opts: opts, peers: map[string]*peer{}, members: map[ids.Shard]cluster.Members{},
+		orders: map[string]cluster.Order{},
 		serial: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
 	}
 	p.leaders.Store(new(map[ids.Shard]string))
-	p.meet(opts.Founders...)
+	p.meet(opts.Seeds...)
 	return p, p.recall()
 }
 
@@ -177,9 +181,10 @@ func (p *Peers) View() cluster.View {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own.URL, own.Members = p.opts.Self.URL, p.members
-	nodes := map[string]cluster.Node{own.URL: {Report: own, Asked: now, Live: true}}
+	nodes := map[string]cluster.Node{own.URL: {Report: own, Duty: p.orders[own.URL].Duty, Asked: now, Live: true}}
 	for url, peer := range p.peers {
 		node := peer.node
+		node.Duty = p.orders[url].Duty
 		if !peer.silentSince.IsZero() {
 			node.Silent = max(now.Sub(peer.silentSince), 1)
 		}
@@ -215,7 +220,7 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	p.mu.Lock()
-	m := message{Serial: p.serial}
+	m := message{Serial: p.serial, Orders: p.orders}
 	p.mu.Unlock()
 	view := p.View()
 	m.Report = view.Nodes[p.opts.Self.URL].Report
@@ -265,6 +270,8 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 	for shard, members := range m.Members {
 		p.learn(shard, members)
 	}
+	peer.orders = m.Orders
+	p.obey(m.Orders)
 	p.meet(m.Live...)
 	if news {
 		signal(&p.changed)
@@ -281,7 +288,8 @@ func (p *Peers) missed(url string, err error) bool {
 		peer.node.Live, peer.silentSince = false, time.Now()
 		signal(&p.changed)
 	}
-	if time.Since(peer.silentSince) < p.opts.ForgetAfter || slices.Contains(p.opts.Founders, url) {
+	expected := time.Since(peer.silentSince) < p.opts.ForgetAfter || slices.Contains(p.opts.Seeds, url)
+	if expected && p.orders[url].Duty != cluster.Removed {
 		return false
 	}
 	for _, members := range p.members {

@@ -23,6 +23,7 @@ type memory struct {
 	Self    Caller
 	Nodes   []string
 	Members map[ids.Shard]cluster.Members
+	Orders  map[string]cluster.Order `json:",omitempty"`
 }
 
 func seal(line []byte) []byte {
@@ -46,6 +47,7 @@ func (p *Peers) recall() error {
 			filepath.Dir(p.opts.File), m.Self.URL, m.Self.Repository)
 	}
 	p.meet(m.Nodes...)
+	p.obey(m.Orders)
 	for shard, members := range m.Members {
 		p.learn(shard, members)
 	}
@@ -58,7 +60,7 @@ func (p *Peers) remember(ctx context.Context) {
 	for {
 		changed, last := p.Changed(), ctx.Err() != nil
 		var retry <-chan time.Time
-		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members()})
+		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members(), p.allOrders()})
 		if err == nil && !bytes.Equal(line, saved) {
 			err = replaceFile(p.opts.File, seal(line))
 		}

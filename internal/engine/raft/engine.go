@@ -96,7 +96,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, rebuildBurst),
 	}
 	e.peers, err = gossip.Open(gossip.Options{
-		Self: e.self, Founders: opts.Config.Founders, File: filepath.Join(opts.Dir, "members"),
+		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
 		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, Log: opts.Log,
 	})
 	if err == nil {
@@ -192,7 +192,7 @@ func (e *Engine) running(shard ids.Shard) *replica {
 func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
-		Hosted: map[ids.Shard]cluster.Replica{},
+		Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -228,7 +228,9 @@ func (e *Engine) Rejoined() error {
 func (e *Engine) Leader(id ids.Shard) string { return e.peers.Leader(id) }
 
 // Nodes implements engine.Engine.
-func (e *Engine) Nodes() []string { return e.peers.URLs() }
+func (e *Engine) Nodes() []string {
+	return slices.DeleteFunc(e.peers.URLs(), func(url string) bool { return e.peers.Duty(url) == cluster.Removed })
+}
 
 // View returns what this node knows of all replicas.
 func (e *Engine) View() cluster.View { return e.peers.View() }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -102,4 +104,37 @@ func TestTheLogIsBounded(t *testing.T) {
 	n.stop()
 	n.start()
 	c.want(0, "first", "v")
+}
+
+func TestTheLastFounderIsRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2, 1)
+	founder, heir := c.nodes[0], c.addNode()
+	c.start(founder)
+	c.write(0, "k", "v")
+	c.write(1, "k", "v")
+	if _, err := founder.engine.Load().SetDuty(t.Context(), founder.url, cluster.Draining); err == nil {
+		t.Error("the only node may drain")
+	}
+	heir.start()
+	c.eventually(func() error {
+		shards, err := heir.engine.Load().SetDuty(t.Context(), founder.url, cluster.Removed)
+		if leader := heir.engine.Load().Leader(0); leader != heir.url || len(shards) > 0 {
+			return fmt.Errorf("%q leads, and the founder has %v: %v", leader, shards, err)
+		}
+		return err
+	})
+
+	// The order outlasts a restart, and reaches a node that never met the founder.
+	c.stop(founder, heir)
+	heir.start()
+	c.config.Join = []string{heir.url}
+	late := c.addNode()
+	late.start()
+	c.settle(1)
+	if nodes := late.engine.Load().Nodes(); len(nodes) != 2 || slices.Contains(nodes, founder.url) {
+		t.Errorf("the nodes are %v", nodes)
+	}
+	c.want(0, "k", "v")
+	c.want(1, "k", "v")
 }

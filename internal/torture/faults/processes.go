@@ -225,8 +225,8 @@ func (f *fault) join() {
 }
 
 // addNode returns the new node, claimed, or nothing if it could not be started.
-func (f *fault) addNode() []*process {
-	p, err := f.cluster.AddNode()
+func (f *fault) addNode(join ...string) []*process {
+	p, err := f.cluster.AddNode(join...)
 	if f.check(err); err != nil {
 		return nil
 	}

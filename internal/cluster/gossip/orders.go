@@ -1,0 +1,60 @@
+package gossip
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+)
+
+// Order gives a node a duty, unless it has it. The clock lets the order outrank
+// one that has not been heard of here yet.
+func (p *Peers) Order(url string, duty cluster.Duty) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if old := p.orders[url]; old.Duty != duty {
+		p.obey(map[string]cluster.Order{url: {Duty: duty, Serial: max(old.Serial+1, time.Now().UnixMilli())}})
+	}
+}
+
+// Spread reports whether the order for a node would outlive this one: another
+// that is to stay has it too, or there is none.
+func (p *Peers) Spread(url string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	alone := true
+	for other, peer := range p.peers {
+		if p.orders[other].Duty != cluster.InService {
+			continue
+		}
+		if alone = false; peer.orders[url] == p.orders[url] {
+			return true
+		}
+	}
+	return alone
+}
+
+// Duty returns a node's duty, even if the node has been forgotten.
+func (p *Peers) Duty(url string) cluster.Duty {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.orders[url].Duty
+}
+
+func (p *Peers) obey(orders map[string]cluster.Order) {
+	for url, order := range orders {
+		if order.Supersedes(p.orders[url]) {
+			p.orders = maps.Clone(p.orders)
+			p.orders[url] = order
+			p.opts.Log.Info("a node has a new duty", "node", url, "duty", order.Duty)
+			p.announce()
+		}
+	}
+}
+
+// allOrders returns a map that the caller must not change.
+func (p *Peers) allOrders() map[string]cluster.Order {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.orders
+}

@@ -1,0 +1,42 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const spreadPatience = 2 * time.Second
+
+// SetDuty orders a node in or out of service, and returns the shards that still
+// have a replica on it. A node drains before it counts as removed, so the caller
+// repeats the call until there are none.
+func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error) {
+	view, old := e.peers.View(), e.peers.Duty(url)
+	if _, known := view.Nodes[url]; !known && old == cluster.InService {
+		return nil, fmt.Errorf("%w: no node is called %q; give its url as tidemark topology shows it", cluster.ErrRefused, url)
+	}
+	if duty != cluster.InService && old == cluster.InService {
+		if err := view.MayLeave(url); err != nil {
+			return nil, err
+		}
+	}
+	shards := view.ShardsOn(url)
+	if duty == cluster.Removed && len(shards) > 0 {
+		duty = cluster.Draining
+	}
+	e.peers.Order(url, duty)
+	// This may be the very node that the caller is about to turn off.
+	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	for changed := e.peers.Changed(); !e.peers.Spread(url); changed = e.peers.Changed() {
+		if pause(ctx, changed); ctx.Err() != nil {
+			return nil, errors.New("no other node has heard the order yet")
+		}
+	}
+	return shards, nil
+}
