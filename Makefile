@@ -10,7 +10,7 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
 .PHONY: alerts
-.PHONY: build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: bench plots build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -43,6 +43,19 @@ LAYERS := 2000000
 STORES := 4
 BENCH := --find-capacity
 CONTAINERD_LAYERS := 10000 100000 1000000
+BENCH := bin/tidemark bench --layers 20000000 --json
+bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minutes, on a quiet machine)
+	$(BENCH) --rate 4000 --find-capacity
+	$(BENCH) --rate 8000 --duration 10m
+	$(BENCH) --rate 8000 --duration 1m --collector=false
+	$(BENCH) --rate 8000 --duration 1m
+	$(BENCH) deep --rate 4000
+	$(BENCH) stampede --rate 4000
+	$(BENCH) purge --rate 4000 --count 1000000
+
+plots: ## Draw docs/results/*.svg from the tables beside them (needs gnuplot)
+	cd docs/results && gnuplot plots.gnuplot
+
 bench-peers: build system-packages ## Measure both engines and plain PostgreSQL at LAYERS, and containerd at CONTAINERD_LAYERS
 	go build -C peers -o ../bin/peers .
 	bin/peers -stores $(STORES) -bench '--layers $(LAYERS) $(BENCH)' $(PEERS) $(addprefix containerd:,$(CONTAINERD_LAYERS))

@@ -1,0 +1,49 @@
+# Compaction, and what else a node spends its time on
+
+All runs: three 8-core virtual machines for the catalog, 6 shards, 20 million layers, 20,000 references
+a second, one run each on a fresh catalog. The machines' processors differ, and their traffic goes
+through tunnels that take up to a core.
+
+## The problem
+
+p99 sat near 20 ms and jumped to 200 or 300 ms every ten seconds or so. Throwaway probes logged each
+slow sync, apply, decision and wake-up, and each flush and compaction. In 30 s a node flushed 110 MB and
+compacted 2,500 MB: **each 10 MB flush rewrote all 200 MB of the next level**, and since a node's six
+replicas fill at the same rate, they all did it at once. Most of a flush is the ends of a few tables, but
+deleting old snapshots puts a few keys everywhere, and that is enough to overlap everything.
+
+| Settings | Compacted for each byte flushed | Pin p99, two generators |
+|---|--:|--:|
+| As first written (compact L0 at every flush, base level up to 256 MB) | 21–24 | 420, 127 ms |
+| No compression, no compactions for reads or tombstones, one at a time, paced deletes | 21–23 | 117, 123 ms |
+| That, with a 32 MB base level, four flushes at a time, and memtables of uneven sizes | 4.0–6.0 | 100, 53 ms |
+| **That, with files cut at each table's end** | **1.9–2.8** | under 50, 68 ms |
+
+My guess had been the second row: that tombstones and the mark's reads were provoking compactions. They
+were a third of the bytes, and without them the ordinary kind took their place. What was left of the
+tail in the last two rows was on the network ([trunk.md](trunk.md)).
+
+**What it costs.** Reads look at up to four more files' filters. Without compression and with
+copies of ancestors, rows take 150 B a layer at 200 million. Compaction's share grows with a shard's
+depth, so these short runs flatter it; the 75-minute run in `docs/benchmarks.md` is the check.
+
+## Reads in the order
+
+An arbiter is one goroutine, and each point read costs it 6 to 9 µs even from cache. A pin made four and
+then one for each layer. Now the chain is read after the commit, by the caller's goroutine; the snapshot's
+row is fetched before the turn, so that a disk read holds up nobody else; its head is not read, because a
+snapshot's head is sealed; and admitted holders are remembered. A release whose snapshot still lives
+proposes nothing, which saves two writes on each replica and a cold seek.
+
+## The mark
+
+The baseline marks at 250,000 layers a second on each shard, back to back, which at 1,000 references
+a second was most of what the nodes did. The rest between pages is now doubled. That is a trade and
+not a gain: a full mark takes twice as long, 72 s for 200 million rows on 24 shards.
+
+## The next bottleneck
+
+At 25,000 a second the profile is flat: point reads 20% (13% of all samples are in the memtable's skip
+list, for reads and writes), applying 12%, the collector 7%, presigning 5%, the HEAD before sealing 4.5%,
+log syncs 4%. The largest idea left is to keep rows that live for seconds (holds, queues) out of the LSM
+tree altogether, so that a put and its delete cancel in memory.
