@@ -173,6 +173,17 @@ func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 	return url, term
 }
 
+// wantedReplicas also counts the last word of a node that may be back soon. In
+// a rolling raise, its restart would otherwise make every shard shed voters.
+func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int) {
+	for _, node := range v.Nodes {
+		if node.Silent < replaceAfter {
+			replicas = max(replicas, node.Replicas)
+		}
+	}
+	return replicas
+}
+
 // Wanted returns the highest numbers of shards and replicas that any node is
 // configured with, so that a rolling change takes effect once.
 func (v View) Wanted() (shards, replicas int) {

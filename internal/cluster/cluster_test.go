@@ -168,6 +168,23 @@ func (f *fleet) seat(leaders map[ids.Shard]string) loads {
 	return load
 }
 
+// Half way through a change from one replica to three, the node that has the new setting restarts.
+func TestASilentNodeStillWantsItsReplicas(t *testing.T) {
+	ready := Replica{State: Running, Ready: true}
+	v := shardOn("a b c", map[string]Replica{"a": ready, "b": ready})
+	for _, url := range []string{"a", "b"} {
+		node := v.Nodes[url]
+		node.Replicas = 1
+		v.Nodes[url] = node
+	}
+	for silent, want := range map[time.Duration]int{time.Second: 0, time.Minute: 1} {
+		v.Nodes["c"] = Node{Report: Report{Replicas: 3}, Silent: silent}
+		if changes := v.Changes(time.Minute); len(changes) != want {
+			t.Errorf("%v of silence leads to %v", silent, changes)
+		}
+	}
+}
+
 func TestPlacement(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, size := range [][3]int{{1, 4, 1}, {3, 1, 3}, {3, 16, 3}, {3, 4, 5}, {5, 4, 3}, {5, 12, 5}, {7, 9, 5}, {12, 12, 3}, {12, 48, 3}, {13, 48, 5}} {

@@ -106,7 +106,7 @@ func (v View) NextCharter() (ids.Shard, Members, bool) {
 // plans for all shards and carries out its own part, so that they do not all
 // pick the same spare node.
 func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
-	_, replicas := v.Wanted()
+	replicas := v.wantedReplicas(replaceAfter)
 	p := planner{View: v, load: v.loads(), replicas: replicas, replaceAfter: replaceAfter}
 	changes, calm := map[ids.Shard]Change{}, true
 	for _, shard := range sortedKeys(v.Members) {
