@@ -9,8 +9,8 @@ PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: alerts
 .PHONY: bench plots build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: alerts console
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -34,8 +34,8 @@ test: system-packages lint model ## Run the linters, the models, 5,000 simulated
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags powercut,hardship,seaweedfs,large ./...
-	.tools/staticcheck -tags powercut,hardship,seaweedfs,large ./...
+	go vet -tags powercut,hardship,seaweedfs,large,browser ./...
+	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser ./...
 	cd peers && go vet ./... && ../.tools/staticcheck ./...
 
 PEERS := raft postgres plain
@@ -108,6 +108,10 @@ renewal: ## Grow from three nodes to five and back three times, with rolling res
 
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
+
+console: ## Test the console in headless Chromium; SCREENSHOT=docs/console.png renews the picture
+	@command -v chromium >/dev/null || { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core; }
+	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOT),-screenshot $(abspath $(SCREENSHOT)))
 
 alerts: ## Test the alert rules with promtool, which it installs from Debian
 	@command -v promtool >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/console"
 	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
@@ -45,6 +46,7 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
 
+	console.Mount(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, req *http.Request) {

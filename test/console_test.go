@@ -1,0 +1,173 @@
+//go:build browser
+
+package test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/input"
+	"github.com/go-rod/rod/lib/launcher"
+	"github.com/go-rod/rod/lib/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+var screenshot = flag.String("screenshot", "", "save a picture of the console in this PNG file")
+
+// A tab is a page in headless Chromium.
+type tab struct {
+	*world
+	*rod.Page
+}
+
+// browse fails the test if the page throws, breaks its content policy, or
+// loads anything from elsewhere.
+func (w *world) browse(url string) tab {
+	chromium := launcher.New().Bin("chromium").Leakless(false).NoSandbox(true).UserDataDir(w.TempDir())
+	browser := rod.New().ControlURL(chromium.MustLaunch()).WithPanic(func(v any) { w.Fatal(v) }).MustConnect()
+	page := browser.MustPage().MustSetViewport(1240, 800, 1, false)
+	ctx, stop := context.WithCancel(w.ctx)
+	var listening sync.WaitGroup
+	listening.Go(page.Context(ctx).EachEvent(
+		func(e *proto.RuntimeExceptionThrown) {
+			w.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
+		},
+		func(e *proto.LogEntryAdded) {
+			if e.Entry.Source == proto.LogLogEntrySourceSecurity {
+				w.Error(e.Entry.Text)
+			}
+		},
+		func(e *proto.NetworkRequestWillBeSent) {
+			if !regexp.MustCompile(`^/(console/.*|tidemark.v1.AdminService/.*|)$`).MatchString(strings.TrimPrefix(e.Request.URL, url)) {
+				w.Errorf("the page asked for %s", e.Request.URL)
+			}
+		},
+	))
+	w.Cleanup(func() {
+		stop()
+		listening.Wait()
+		browser.MustClose()
+		chromium.Cleanup()
+	})
+	return tab{w, page.MustNavigate(url)}
+}
+
+func (t tab) waitFor(selector, pattern string) {
+	t.Helper()
+	eventually(t.T, fmt.Sprintf("%s matches %q", selector, pattern), func() bool {
+		text := t.MustEval(`s => [...document.querySelectorAll(s)].map(e => e.innerText).join("\n")`, selector).Str()
+		return regexp.MustCompile(pattern).MatchString(text)
+	})
+}
+
+func (t tab) search(subject string) {
+	t.MustElement("#subject").MustSelectAllText().MustInput(subject).MustType(input.Enter)
+}
+
+// churn makes and deletes snapshots until it is stopped.
+func (w *world) churn() (stop func()) {
+	done := make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		for i := 0; ; i++ {
+			select {
+			case <-done:
+				return
+			case <-time.After(20 * time.Millisecond):
+			}
+			draft, err := w.host.AddLayers(w.ctx, "", sized(64)...)
+			if err == nil && i%3 == 0 {
+				_, err = draft.Publish(w.ctx, w.namespace(), nil)
+			}
+			if err != nil || draft.Release(w.ctx) != nil {
+				w.Error("the churn failed: ", err)
+				return
+			}
+		}
+	})
+	stop = sync.OnceFunc(func() {
+		close(done)
+		running.Wait()
+	})
+	w.Cleanup(stop)
+	return stop
+}
+
+func (w *world) save(parent string, kib ...int) saved {
+	draft := w.add(parent, sized(kib...)...)
+	snapshot, err := draft.Publish(w.ctx, w.namespace(), nil)
+	w.check(errors.Join(err, draft.Release(w.ctx)))
+	return saved{snapshot, draft.Layers()}
+}
+
+func TestConsole(t *testing.T) {
+	w := enter(t, startWatched(t, 4))
+	w.host = w.register("web-04", "boot")
+	nodes := w.cluster.Nodes()
+	page := w.browse(nodes[0].URL)
+	page.waitFor("#health", "are well")
+	page.waitFor("#live output", `^0 B in 0 layers`)
+	page.waitFor("#suspects", "None")
+
+	template := w.save("", 8192, 2048)
+	sibling, orphan, app := w.save(template.Head, 512), w.save(template.Head, 3072, 1024), w.save(template.Head, 256, 128)
+	w.save(sibling.Head, 96)
+	w.save(sibling.Head, 640)
+	w.cli(0, "name", "set", "app:latest", app.Id)
+	w.pin(app.Id)
+	ask(w, w.sdk.Raw().AddLayers, &api.AddLayersRequest{Token: token(), Holder: w.host.ID(), Parent: app.Head, Layers: []*api.LayerSpec{sized(32)[0].Spec}})
+	page.waitFor("#live output", `^15\.63 MiB in 10 layers`)
+	stop := w.churn()
+	_, err := w.fallSilent("web-17").Pin(w.ctx, orphan.Id)
+	w.check(err)
+	w.delete(orphan)
+	page.waitFor("#suspects", `web-17\t.*\t1\t4 MiB`)
+	page.waitFor("#latency output", `^[\d.]+ m?s promised`)
+	page.waitFor("#reclaimed output", `^[1-9]\d[\d.]* MiB`)
+	page.waitFor("#shards", `3\t127.0.0.1:\d+\t.*running`)
+
+	page.search("app:latest")
+	page.waitFor("#family .own", `(?s)^`+template.layers[0].Id+`.*`+template.Id+`.*`+app.Id+`\s+held by web-04$`)
+	page.waitFor("#family .fork", orphan.Head+`\s+disk 1 MiB\s+sealed\s+held by web-17, silent`)
+	page.waitFor("#family .fork .fork", `disk 96 KiB`)
+	page.waitFor("#family", `disk 32 KiB\s+open\s+held by web-04`)
+	if *screenshot != "" {
+		w.check(os.WriteFile(*screenshot, page.MustScreenshotFullPage(), 0o644))
+	}
+	stop()
+
+	const markup = "<b>bold</b>"
+	_, err = w.register(markup, "boot").Pin(w.ctx, sibling.Id)
+	w.check(err)
+	page.MustElement(`a[href="#` + sibling.Head + `"]`).MustClick()
+	page.waitFor("#family", `(?s)^Below `+template.Head+`.*held by `+markup)
+
+	ask(w, w.sdk.Raw().FenceHost, &api.FenceHostRequest{Holder: w.holder("web-17").Id})
+	w.waitUntilGone(orphan.layers...)
+	page.search(orphan.Head)
+	page.waitFor("#family", `deleted\s+.*a fence ended hold`)
+	page.search("no:such")
+	page.waitFor("#family", "no snapshot has that name")
+
+	nodes[1].Kill()
+	page.waitFor("#troubles", "Node "+nodes[1].URL)
+	nodes[2].Kill()
+	page.waitFor("#shards", "no answer")
+	page.waitFor("#live output", "^–")
+	nodes[0].Kill()
+	page.waitFor(".stale #troubles", "out of date")
+	for _, node := range nodes {
+		w.check(node.Start())
+	}
+	page.waitFor("#health", "are well")
+}
