@@ -55,7 +55,7 @@ func (t *target) connect(ctx context.Context) (err error) {
 	for _, s := range file.Stores() {
 		t.stores = append(t.stores, s.Store)
 	}
-	if t.client, err = client.New(client.Config{Nodes: t.nodes}); err != nil {
+	if t.client, err = client.New(client.Config{Nodes: t.nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL")}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminPatience)

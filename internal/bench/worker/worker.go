@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -138,7 +139,7 @@ func (w *worker) connect() (err error) {
 		return err
 	}
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
-	w.client, err = client.New(client.Config{Nodes: w.Nodes})
+	w.client, err = client.New(client.Config{Nodes: w.Nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL")})
 	return err
 }
 
