@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -397,6 +398,42 @@ func secureCLI(c *cast) {
 			if bytes.Contains(log, []byte(secret)) || strings.Contains(strings.Join(p.Command, " "), secret) {
 				c.Errorf("%s shows %q in its log or command", p.Name, secret)
 			}
+		}
+	}
+}
+
+func TestOpenNodeMustBeAskedFor(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	check(t, certs.Init(dir))
+	for _, role := range []certs.Role{certs.Node, certs.Admin} {
+		_, err := certs.Issue(dir, certs.Order{Role: role, Name: "192.0.2.1"}, filepath.Join(dir, string(role)))
+		check(t, err)
+	}
+	// These addresses cannot be bound, so a node that gets as far as trying says so and ends.
+	const tried = "stop what uses that address"
+	for _, c := range []struct{ url, listen, credential, flag, want string }{
+		{url: "http://192.0.2.1:7401", want: "--insecure"},
+		{url: "https://192.0.2.1:7401", want: "--insecure"},
+		{url: "http://127.0.0.1:7401", listen: ":0", want: "--insecure"},
+		{url: "http://127.0.0.1:7401", listen: "0.0.0.0:0", want: "--insecure"},
+		{url: "http://192.0.2.1:7401", flag: "--insecure", want: tried},
+		{url: "https://192.0.2.1:7401", credential: "node", want: tried},
+		{url: "http://192.0.2.1:7401", credential: "node", want: "https://"},
+		{url: "https://192.0.2.2:7401", credential: "node", want: "certs issue node 192.0.2.2"},
+		{url: "https://192.0.2.1:7401", credential: "admin", want: "certs issue node 192.0.2.1"},
+	} {
+		settings := config.Default()
+		settings.URL, settings.Listen, settings.Dir, settings.Credential = c.url, c.listen, "data", c.credential
+		settings.Stores = []config.Store{{URL: "http://127.0.0.1:1", Bucket: "none"}}
+		check(t, settings.Save(filepath.Join(dir, "tidemark.toml")))
+		binary := localtest.Binary(t)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		cmd := exec.CommandContext(ctx, binary, strings.Fields("serve "+c.flag)...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if cancel(); err == nil || !strings.Contains(string(out), c.want) {
+			t.Errorf("%+v: got %v: %s", c, err, out)
 		}
 	}
 }

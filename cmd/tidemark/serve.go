@@ -14,6 +14,7 @@ import (
 func init() {
 	var path string
 	var jsonLogs bool
+	var insecure bool
 	cmd := &cobra.Command{
 		Use:     "serve --config FILE",
 		Short:   "Run one node of a cluster",
@@ -24,6 +25,11 @@ func init() {
 			c, err := config.Load(path)
 			if err != nil {
 				return err
+			}
+			if !insecure {
+				if err := c.CheckExposure(); err != nil {
+					return err
+				}
 			}
 			// The rows are cached outside the heap, which is small and would be
 			// collected many times a second.
@@ -41,5 +47,6 @@ func init() {
 	}
 	cmd.Flags().StringVar(&path, "config", "tidemark.toml", "the node's configuration `file`")
 	cmd.Flags().BoolVar(&jsonLogs, "json", false, "log JSON, one object on each line")
+	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback with no credential, so that whoever reaches the port can delete everything")
 	root.AddCommand(cmd)
 }

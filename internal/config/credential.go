@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"net"
 	"net/url"
 	"strings"
 )
@@ -20,6 +21,22 @@ func (n *Node) checkCredential() error {
 		if n.Credential != "" && !strings.HasPrefix(node, "https://") {
 			return fmt.Errorf("credential: with one, url and founders must start with https://, and %s does not", node)
 		}
+	}
+	return nil
+}
+
+// CheckExposure returns an error if other machines could reach the node and
+// would need no credential.
+func (n Node) CheckExposure() error {
+	if n.Credential != "" {
+		return nil
+	}
+	address, err := net.ResolveTCPAddr("tcp", n.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	if !address.IP.IsLoopback() {
+		return fmt.Errorf("credential: the node has none and would listen on %s, where anybody could delete everything; give it one (docs/security.md), or pass --insecure", n.Listen)
 	}
 	return nil
 }
