@@ -383,7 +383,20 @@ func secureCLI(c *cast) {
 	c.cli(6, "snapshot", "delete", snapshot, "--yes", "--credential", path)
 	c.cli(6, "certs", "revoke", id, "--yes", "--credential", path)
 	c.cli(2, "certs", "revoke", "node-"+strings.TrimPrefix(id, "host-"), "--yes")
-	c.cli(0, "snapshot", "delete", snapshot, "--yes")
+
+	user := c.issue(certs.Order{Role: certs.User, Name: "ada", Namespaces: []string{"default"}})
+	as := func(code int, command string) string {
+		return c.cli(code, append(strings.Fields(command), "--credential", user.path)...)
+	}
+	as(0, "name set default/app:1 "+snapshot)
+	if out := as(0, "snapshot list"); !strings.Contains(out, "default/app:1") {
+		c.Errorf("the user's listing lacks the name:\n%s", out)
+	}
+	as(0, "snapshot get default/app:1")
+	as(0, "prune --older-than 1h --yes")
+	as(6, "snapshot list --namespace team")
+	as(0, "name remove default/app:1")
+	as(0, "snapshot delete --yes "+snapshot)
 
 	curl := c.command("curl", "-sS", "--cert", c.cluster.Admin(), "--cacert", filepath.Join(c.cluster.Authority(), certs.PublicFile),
 		"--json", "{}", c.cluster.Nodes()[0].URL+api.AccessServiceListRevokedProcedure)

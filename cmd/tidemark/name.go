@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/certs"
 )
 
 var nameGroup = commandGroup("name", "Give snapshots names such as python:latest")
@@ -36,13 +37,23 @@ func changeName(cmd *cobra.Command) func(ctx context.Context, r *remote, name, s
 }
 
 // namesOf returns the names of one snapshot, or of all if it is empty, by snapshot.
+// For a user, all means those that they may list.
 func (r *remote) namesOf(ctx context.Context, snapshot string) (map[string][]string, error) {
 	names := map[string][]string{}
-	for n, err := range r.Names(ctx, "", snapshot) {
-		if err != nil {
-			return nil, err
+	prefixes := []string{""}
+	if snapshot == "" && r.credential != nil && r.credential.Role == certs.User {
+		prefixes = nil
+		for _, namespace := range r.credential.Namespaces {
+			prefixes = append(prefixes, namespace+"/")
 		}
-		names[n.Snapshot] = append(names[n.Snapshot], n.Name)
+	}
+	for _, prefix := range prefixes {
+		for n, err := range r.Names(ctx, prefix, snapshot) {
+			if err != nil {
+				return nil, err
+			}
+			names[n.Snapshot] = append(names[n.Snapshot], n.Name)
+		}
 	}
 	return names, nil
 }

@@ -126,7 +126,7 @@ func ownNamespace(who *certs.Identity, namespace string) error {
 
 // ownName gives the names like "team/app:1" to the namespace "team".
 func ownName(who *certs.Identity, name string) error {
-	if namespace, _, found := strings.Cut(name, "/"); !found || ownNamespace(who, namespace) != nil {
+	if !slices.ContainsFunc(who.Namespaces, func(namespace string) bool { return strings.HasPrefix(name, namespace+"/") }) {
 		return denied(who, "may use only names that start with one of %q and a slash", who.Namespaces)
 	}
 	return nil
