@@ -75,7 +75,7 @@ func (w *world) ask(over *http.Client, method, url, body string, header ...strin
 		data, err := io.ReadAll(resp.Body)
 		w.check(err)
 		text = string(data)
-		return !strings.Contains(text, "has yet to read") && !strings.Contains(text, "has no leader")
+		return !strings.Contains(text, "has yet to read") && !strings.Contains(text, "whose holder") && !strings.Contains(text, "has no leader")
 	})
 	var answer struct{ Code api.Reason }
 	if _ = json.Unmarshal([]byte(text), &answer); answer.Code == api.Unauthenticated || answer.Code == api.PermissionDenied {
