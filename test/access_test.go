@@ -398,6 +398,9 @@ func secureCLI(c *cast) {
 	as(0, "name remove default/app:1")
 	as(0, "snapshot delete --yes "+snapshot)
 
+	c.cli(0, "status")
+	as(6, "status")
+
 	curl := c.command("curl", "-sS", "--cert", c.cluster.Admin(), "--cacert", filepath.Join(c.cluster.Authority(), certs.PublicFile),
 		"--json", "{}", c.cluster.Nodes()[0].URL+api.AccessServiceListRevokedProcedure)
 	if out := c.run(curl, 0); !strings.Contains(out, `"admin-`) {

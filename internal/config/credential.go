@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -17,9 +18,9 @@ func (n Node) Host() string {
 }
 
 func (n *Node) checkCredential() error {
-	for _, node := range append([]string{n.URL}, n.Founders...) {
+	for _, node := range slices.Concat([]string{n.URL}, n.Founders, n.Join) {
 		if n.Credential != "" && !strings.HasPrefix(node, "https://") {
-			return fmt.Errorf("credential: with one, url and founders must start with https://, and %s does not", node)
+			return fmt.Errorf("credential: with one, url, founders and join must start with https://, and %s does not", node)
 		}
 	}
 	return nil
