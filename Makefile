@@ -5,12 +5,14 @@ STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
 PROTOC_GEN_GO := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+PROTOC_GEN_DOC := github.com/pseudomuto/protoc-gen-doc/cmd/protoc-gen-doc@v1.5.1
+NFPM := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
 .PHONY: bench plots build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
-.PHONY: alerts console
+.PHONY: alerts console release dist/tidemark
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -120,8 +122,23 @@ alerts: ## Test the alert rules with promtool, which it installs from Debian
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant
 
-generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)) ## Make the Go code of api/*.proto
-	cd api && ../.tools/buf generate
+generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go code of api/*.proto, and docs/reference.md
+	cd api && ../.tools/buf generate && ../.tools/buf generate --template buf.doc.yaml
+
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.0.0-g$$(git rev-parse --short HEAD))
+GOARCH ?= $(shell go env GOARCH)
+
+# Without cgo, the cache of rows would count against the Go heap's limit.
+dist/tidemark:
+	rm -rf dist
+	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/version.release=$(VERSION)' -o $@ ./cmd/tidemark
+
+release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture
+	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
+	deploy/notices.sh > dist/NOTICES
+	for kind in deb rpm; do VERSION=$(VERSION) GOARCH=$(GOARCH) .tools/nfpm package -f deploy/nfpm.yaml -p $$kind -t dist || exit; done
+	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service alerts.yml
+	cd dist && sha256sum *.deb *.rpm *.tar.gz > SHA256SUMS
 
 .tools/stamps/%:
 	GOBIN="$(CURDIR)/.tools" go install $*
@@ -137,7 +154,7 @@ system-packages:
 		|| { echo "install a C compiler, curl, jq, Python 3, QEMU and PostgreSQL, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
-	rm -rf bin .tools
+	rm -rf bin dist .tools
 
 help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## \(.*\)/\1\t\2/p' $(MAKEFILE_LIST) | expand -t 14
