@@ -37,8 +37,8 @@ proposes nothing, which saves two writes on each replica and a cold seek.
 
 ## The mark
 
-The baseline marks at 250,000 layers a second on each shard, back to back, which at 1,000 references
-a second was most of what the nodes did. The rest between pages is now doubled. That is a trade and
+The baseline marks at 250,000 layers a second on each shard, back to back, which at only 1,000 references
+a second kept the nodes at 3.6 cores. The rest between pages is now doubled. That is a trade and
 not a gain: a full mark takes twice as long, 72 s for 200 million rows on 24 shards.
 
 ## The next bottleneck
