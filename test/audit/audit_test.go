@@ -1,0 +1,222 @@
+package audit
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+var (
+	duration = flag.Duration("duration", 15*time.Second, "how long faults go on")
+	seed     = flag.Uint64("seed", 1, "picks the faults, but not their timing against the users")
+	engine   = flag.String("engine", config.EngineRaft, "the catalog's engine")
+)
+
+// patience is how long everything may take once the faults have ended.
+const patience = 3 * time.Minute
+
+type audit struct {
+	recorder
+	retries atomic.Int64
+
+	ctx         context.Context // ends with the patience
+	working     context.Context // ends once the users have
+	users       sync.WaitGroup
+	background  sync.WaitGroup
+	binary, dir string
+	cluster     *local.Cluster
+	nodes       []string
+	sdk         *client.Client
+}
+
+func TestAudit(t *testing.T) {
+	a := start(t)
+	var rest context.CancelFunc
+	a.working, rest = context.WithCancel(a.ctx)
+	a.raceForNames()
+	a.watchHosts()
+	pruner := a.register("pruner", "1")
+	a.repeat(200*time.Millisecond, func() { a.prune(pruner) })
+	a.crashAgents("crashing1")
+	a.crashAgents("crashing2")
+	a.checkpoint(true)
+	a.checkpoint(false)
+	a.deepen()
+	a.users.Go(a.breakNodes)
+	a.users.Go(a.breakStore)
+	a.users.Wait()
+	a.clearUp()
+	rest()
+	a.background.Wait()
+	a.mu.Lock() // the agent may still be called
+	r := slices.Clone(a.events)
+	a.mu.Unlock()
+
+	t.Logf("seed %d: %d events, and %d tries with no answer\n%s", *seed, len(r), a.retries.Load(), tally(r))
+	for _, rule := range rules {
+		if broken := rule.check(r); len(broken) > 0 {
+			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(3, len(broken))])
+		}
+	}
+	if requireWork(t, r); t.Failed() {
+		a.keep(t, r)
+	}
+}
+
+func start(t *testing.T) *audit {
+	a := &audit{binary: localtest.Binary(t), dir: t.TempDir()}
+	agent := httptest.NewServer(http.HandlerFunc(a.fenceAgent))
+	t.Cleanup(agent.Close)
+	a.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: *engine, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Collector.MarkRest, c.Collector.ReconcileRest = 2*time.Second, 2*time.Second
+		c.Hosts = config.Hosts{SuspectAfter: silence, FenceAgent: config.FenceAgent{
+			Webhook: agent.URL, After: silence, Timeout: agentTimeout, AtOnce: 2, Rest: time.Second,
+		}}
+	}})
+	a.nodes, a.began = a.cluster.File().URLs(), time.Now()
+	var cancel context.CancelFunc
+	a.ctx, cancel = context.WithTimeout(t.Context(), *duration+patience)
+	t.Cleanup(cancel)
+	var err error
+	if a.sdk, err = client.New(client.Config{Nodes: a.nodes}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = a.sdk.Close(a.ctx) }) // the rules have seen to its holds
+	return a
+}
+
+func (a *audit) stormy() bool { return time.Since(a.began) < *duration }
+
+// repeat starts a user, who works at least once, and until the faults end.
+func (a *audit) repeat(rest time.Duration, work func()) {
+	a.users.Go(func() {
+		for work(); a.stormy(); work() {
+			time.Sleep(rest)
+		}
+	})
+}
+
+func (a *audit) until(done func() bool) bool {
+	for !done() {
+		if time.Sleep(50 * time.Millisecond); a.ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// await is for what is promised to happen in the end.
+func (a *audit) await(what string, done func() bool) {
+	e := a.begin(event{Op: "await", Name: what})
+	if !a.until(done) {
+		e.Err = "it never happened"
+	}
+	a.end(e)
+}
+
+// clearUp restores what killed commands may have left, and drops everything
+// that its owner knows of. Then the bucket has to empty.
+func (a *audit) clearUp() {
+	for _, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": "files"}) {
+		a.restore(nil, s.ID, s.Labels["sum"])
+	}
+	type holder struct{ ID, Host string }
+	for _, h := range list[holder](a, "ListHolders", "holders", fields{}) {
+		if strings.HasSuffix(h.Host, "/cli") {
+			a.note(event{Op: "leftovers", Holder: h.ID, Got: strings.Join(a.holds(h.ID), " ")})
+		} else if slices.Contains([]string{mute, rebooted, napping, "crashing1", "crashing2"}, h.Host) {
+			a.note(event{Op: "fence", Holder: h.ID})
+			a.must("FenceHost", fields{"holder": h.ID}, nil)
+		}
+	}
+	for _, n := range list[named](a, "ListNames", "names", fields{}) {
+		if strings.HasPrefix(n.Name, "squashed/") {
+			a.must("SetName", fields{"token": token(), "name": n.Name}, nil)
+		} else {
+			a.point(n.Name, "")
+		}
+	}
+	e := a.begin(event{Op: "call", Name: "fsck"})
+	_, e.Err = a.command(nil, "fsck")
+	a.end(e)
+	for _, namespace := range []string{"", "files", "pruned", "other"} {
+		for some := range slices.Chunk(list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": namespace}), 100) {
+			a.users.Go(func() {
+				for _, s := range some {
+					a.must("DeleteSnapshot", fields{"snapshot": s.ID}, nil)
+				}
+			})
+		}
+	}
+	a.users.Wait()
+	a.await("the bucket has no layer", a.bucketIsEmpty)
+}
+
+func (a *audit) bucketIsEmpty() bool {
+	store, empty := a.cluster.File().Store, true
+	err := filepath.WalkDir(filepath.Join(store.Dir, store.Bucket), func(path string, d fs.DirEntry, err error) error {
+		empty = empty && (err != nil || d.IsDir() || !strings.Contains(path, "/layers/"))
+		return err
+	})
+	return empty && err == nil
+}
+
+// tally counts the events of each kind, by how they ended.
+func tally(r record) string {
+	counts := map[string]int{}
+	for _, e := range r {
+		kind := e.Op
+		switch e.Op {
+		case "fault", "push", "await":
+			kind += ", " + e.Name
+		case "look":
+			kind += ", " + e.Got
+		}
+		counts[strings.TrimSuffix(fmt.Sprintf("%s: %.40s", kind, e.Err), ": ")]++
+	}
+	var text strings.Builder
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&text, "%8d %s\n", counts[kind], kind)
+	}
+	return text.String()
+}
+
+// keep saves the record and the logs of a run that failed.
+func (a *audit) keep(t *testing.T, r record) {
+	dir, err := os.MkdirTemp("", "tidemark-audit-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lines []byte
+	for _, e := range r {
+		lines = fmt.Appendln(lines, e)
+	}
+	files := map[string][]byte{"record.jsonl": lines}
+	for _, p := range a.cluster.Processes() {
+		files[p.Name+".log"], _ = os.ReadFile(p.Log) // localtest reports a missing log
+	}
+	for name, data := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			t.Error(err)
+		}
+	}
+	t.Logf("the record, which begins at %v, and the logs are in %s", a.began, dir)
+}

@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"bytes"
+	crypto "crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/lazy"
+)
+
+const block = 4096
+
+// contents are a snapshot's files, by name.
+type contents map[string][]byte
+
+// sum is a word for each file. Each snapshot has it as a label, so that even
+// one which a killed command left says what it should restore to.
+func (c contents) sum() string {
+	var words []string
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		words = append(words, name+":"+digest(c[name])[:16])
+	}
+	return strings.Join(words, " ")
+}
+
+// A lineage is one VM's checkpoints, and what the newest should contain.
+type lineage struct {
+	*audit
+	dir      string
+	large    bool // some of its layers go up in parts
+	snapshot string
+	files    contents
+}
+
+func (a *audit) newLineage(large bool) *lineage {
+	l := &lineage{audit: a, dir: filepath.Join(a.dir, token()), large: large, files: contents{}}
+	a.local(os.Mkdir(l.dir, 0o700))
+	return l
+}
+
+// local notes a failure of the audit's own files.
+func (a *audit) local(err error) {
+	if err != nil {
+		a.note(event{Op: "call", Name: "the local disk", Err: err.Error()})
+	}
+}
+
+// change resizes a file, and writes noise and zeros to it. It returns the new
+// bytes, and the argument with which to push them.
+func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
+	data := make([]byte, size)
+	copy(data, l.files[name])
+	path := filepath.Join(l.dir, name)
+	file, err := os.Create(path)
+	l.local(err)
+	defer file.Close()
+	for range 1 + rand.N(6) {
+		from := rand.N(size) / block * block
+		some := data[from:min(size, from+block*(1+rand.N(100)))]
+		if clear(some); rand.N(3) > 0 {
+			crypto.Read(some)
+		}
+		_, err = file.WriteAt(some, int64(from))
+		l.local(err)
+	}
+	if diff {
+		l.local(file.Truncate(int64(size)))
+		return data, "--diff=" + name + "=" + path
+	}
+	if size > 8<<20 {
+		crypto.Read(data)
+	}
+	_, err = file.WriteAt(data, 0)
+	l.local(err)
+	return data, name + "=" + path
+}
+
+// push makes the next checkpoint, unless a signal ends it first.
+func (l *lineage) push(signal os.Signal) {
+	next, args := maps.Clone(l.files), []string{"push", "--namespace=files", "--parent=" + l.snapshot}
+	add := func(name string, size int, diff bool) {
+		data, arg := l.change(name, size, diff)
+		next[name], args = data, append(args, arg)
+	}
+	add("memory", block*(200+rand.N(100)), l.snapshot != "")
+	if l.snapshot == "" || rand.N(2) == 0 {
+		add("state", 1+rand.N(100*block), false)
+	}
+	e := event{Op: "push", Name: "in one piece"}
+	if l.large && (l.snapshot == "" || rand.N(2) == 0) {
+		add("disk", 9<<20+rand.N(16<<20), false)
+		e.Name = "in parts"
+	}
+	e = l.begin(e)
+	e.Snapshot, e.Err = l.command(signal, append(args, "--label=sum="+next.sum())...)
+	if l.end(e).Err == "" {
+		l.snapshot, l.files = e.Snapshot, next
+	}
+}
+
+func (a *audit) restore(signal os.Signal, snapshot, sum string) {
+	dir := filepath.Join(a.dir, token())
+	defer os.RemoveAll(dir)
+	e, found := a.begin(event{Op: "restore", Snapshot: snapshot, Want: sum}), contents{}
+	_, e.Err = a.command(signal, "restore", snapshot, dir)
+	paths, err := filepath.Glob(filepath.Join(dir, "[^.]*"))
+	a.local(err)
+	for _, path := range paths {
+		found[filepath.Base(path)], err = os.ReadFile(path)
+		a.local(err)
+	}
+	e.Got = found.sum()
+	a.end(e)
+}
+
+// squash squashes the newest checkpoint, while it is restored by its name.
+func (l *lineage) squash(signal os.Signal) {
+	// A killed squash may move its name later, so each has a name of its own.
+	name, restored := "squashed/"+token()+":latest", make(chan struct{})
+	l.must("SetName", fields{"token": token(), "name": name, "snapshot": l.snapshot}, nil)
+	go func() {
+		defer close(restored)
+		time.Sleep(rand.N(100 * time.Millisecond))
+		l.restore(nil, name, l.files.sum())
+	}()
+	e := l.begin(event{Op: "squash", Snapshot: l.snapshot})
+	out, failure := l.command(signal, "squash", name)
+	<-restored
+	var now struct{ Snapshot string }
+	l.must("GetName", fields{"name": name}, &now)
+	e.Err, e.Want = failure, out+" snapshot_deleted"
+	e.Got = now.Snapshot + " " + l.call("GetSnapshot", fields{"snapshot": l.snapshot}, nil)
+	if l.snapshot = now.Snapshot; l.end(e).Err != "" {
+		l.restore(nil, name, l.files.sum())
+		l.snapshot, l.files = "", contents{}
+	}
+}
+
+// A vm reads a snapshot lazily, with too small a cache to hide anything.
+type vm struct {
+	*audit
+	holder string
+	hold   *client.Hold
+	disks  *lazy.Snapshot
+	files  contents
+}
+
+func (l *lineage) open(holder string) *vm {
+	v, e := &vm{audit: l.audit, holder: holder, files: l.files}, l.begin(event{Op: "call", Name: "lazy.Open"})
+	var err error
+	if v.hold, err = l.sdk.Host(holder).Pin(l.ctx, l.snapshot); err == nil {
+		v.disks, err = lazy.Open(l.ctx, v.hold, lazy.Options{Cache: 256 << 10})
+	}
+	if e.Err = message(err); l.end(e).Err != "" {
+		return nil
+	}
+	return v
+}
+
+func (v *vm) read() (ok bool) {
+	name := pick(slices.Collect(maps.Keys(v.files)))
+	from := rand.N(len(v.files[name]))
+	want := v.files[name][from:min(len(v.files[name]), from+1+rand.N(600<<10))]
+	e, got := v.begin(event{Op: "lazy", Holder: v.holder, Name: name, Want: digest(want)}), bytes.Repeat([]byte{1}, len(want))
+	_, err := v.disks.File(name).ReadAt(got, int64(from))
+	if e.Got, e.Err = digest(got), message(err); errors.Is(err, client.ErrReleased) {
+		e.Err = "released"
+	}
+	return v.end(e).Err == ""
+}
+
+func (v *vm) close() {
+	v.disks.Close()
+	v.note(event{Op: "call", Name: "Hold.Release", Err: message(v.hold.Release(v.ctx))})
+}
+
+// sometimes returns a signal for one command in four.
+func sometimes() os.Signal {
+	return []os.Signal{syscall.SIGKILL, syscall.SIGINT, 7: nil}[rand.N(8)]
+}
+
+// checkpoint pushes, restores and squashes. Meanwhile a VM reads the snapshot
+// before, which is deleted.
+func (a *audit) checkpoint(large bool) {
+	holder, l := a.register(fmt.Sprint("checkpoints-", token()), "1"), a.newLineage(large)
+	a.repeat(0, func() {
+		if l.snapshot == "" {
+			l.push(nil)
+		}
+		before, vm := l.snapshot, l.open(holder)
+		if vm == nil {
+			return
+		}
+		defer vm.close()
+		if l.push(sometimes()); l.snapshot != before {
+			a.remove(before)
+		}
+		a.restore(sometimes(), l.snapshot, l.files.sum())
+		if rand.N(3) == 0 {
+			l.squash(sometimes())
+		}
+		for range 10 {
+			vm.read()
+		}
+	})
+}
+
+// deepen pushes without end, so that push has to squash by itself.
+func (a *audit) deepen() {
+	l := a.newLineage(false)
+	a.repeat(0, func() {
+		for range 5 {
+			before := l.snapshot
+			if l.push(nil); before != "" {
+				a.remove(before)
+			}
+		}
+		a.restore(nil, l.snapshot, l.files.sum())
+	})
+}

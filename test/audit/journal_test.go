@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+// TestMain lets the test binary be a host's agent, which the audit kills.
+func TestMain(m *testing.M) {
+	if os.Getenv("AUDIT_HOST_AGENT") == "" {
+		os.Exit(m.Run())
+	}
+	fmt.Println("failed", hostAgent(context.Background(), os.Args[1], os.Args[2], os.Args[3], os.Args[4:]))
+}
+
+// hostAgent recovers, and waits for a line. Then it starts and stops VMs, and
+// says what it does with the holds of those that outlive it.
+func hostAgent(ctx context.Context, path, holder, snapshot string, nodes []string) error {
+	sdk, err := client.New(client.Config{Nodes: nodes})
+	if err != nil {
+		return err
+	}
+	journal, err := sdk.OpenJournal(ctx, path)
+	if err != nil {
+		return err
+	}
+	kept, err := journal.Recover(ctx, func(vm string) bool { return vm == "running" })
+	if err != nil {
+		return err
+	}
+	line := "recovered"
+	for _, k := range kept {
+		if k.Lost || k.Owner != "running" {
+			return fmt.Errorf("Recover returned %+v", k)
+		}
+		line += " " + k.Hold.ID()
+	}
+	fmt.Println(line)
+	if _, err := fmt.Scanln(); err != nil {
+		return err
+	}
+	failed := make(chan error)
+	for range 4 {
+		go func() { failed <- shortLives(ctx, sdk.Host(holder).Journalled(journal, "stopped"), snapshot) }()
+	}
+	go func() { failed <- longLives(ctx, sdk.Host(holder).Journalled(journal, "running"), snapshot, kept) }()
+	return <-failed
+}
+
+func shortLives(ctx context.Context, host *client.Host, snapshot string) error {
+	for {
+		hold, err := host.Pin(ctx, snapshot)
+		if err != nil {
+			return err
+		}
+		draft, err := host.AddLayers(ctx, hold.Head(), client.Bytes("disk", []byte(token())))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(draft.Upload(ctx), draft.Release(ctx), hold.Release(ctx)); err != nil {
+			return err
+		}
+	}
+}
+
+func longLives(ctx context.Context, host *client.Host, snapshot string, vms []client.Kept) error {
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		hold, err := host.Pin(ctx, snapshot)
+		if err != nil {
+			return err
+		}
+		fmt.Println("granted", hold.ID())
+		for vms = append(vms, client.Kept{Hold: hold}); len(vms) > 16; {
+			i := rand.N(len(vms))
+			fmt.Println("releasing", vms[i].Hold.ID())
+			if err := vms[i].Hold.Release(ctx); err != nil {
+				return err
+			}
+			vms = slices.Delete(vms, i, i+1)
+		}
+	}
+}
+
+// crashAgents kills one host's agent again and again, also while it recovers.
+func (a *audit) crashAgents(host string) {
+	holder := a.register(host, "1")
+	args := append([]string{filepath.Join(a.dir, host+".journal"), holder, a.publish(holder, "", nil)}, a.nodes...)
+	a.repeat(50*time.Millisecond, func() {
+		a.agentsLife(holder, args, true)
+		a.agentsLife(holder, args, false)
+	})
+}
+
+func (a *audit) agentsLife(holder string, args []string, brief bool) {
+	ctx, kill := context.WithCancel(a.ctx)
+	defer kill()
+	cmd := exec.CommandContext(ctx, os.Args[0], args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "AUDIT_HOST_AGENT=1"), os.Stderr
+	in, noInput := cmd.StdinPipe()
+	out, noOutput := cmd.StdoutPipe()
+	if err := errors.Join(noInput, noOutput, cmd.Start()); err != nil {
+		a.note(event{Op: "host agent", Holder: holder, Err: err.Error()})
+		return
+	}
+	if brief {
+		time.AfterFunc(rand.N(40*time.Millisecond), kill)
+	}
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		words := strings.Fields(lines.Text())
+		e := a.begin(event{Op: words[0], Holder: holder, List: words[1:]})
+		switch e.Op {
+		case "failed":
+			e.Op, e.Err = "host agent", lines.Text()
+		case "recovered":
+			e.Got = strings.Join(a.holds(holder), " ")
+			fmt.Fprintln(in)
+			time.AfterFunc(rand.N(150*time.Millisecond), kill)
+		}
+		a.end(e)
+	}
+	e := event{Op: "host agent", Holder: holder}
+	if err := cmd.Wait(); ctx.Err() == nil {
+		e.Err = fmt.Sprint("it ended by itself: ", err)
+	}
+	a.note(e)
+}
