@@ -143,7 +143,9 @@ func (l *lineage) squash(signal os.Signal) {
 	if l.snapshot = now.Snapshot; l.end(e).Err != "" {
 		l.restore(nil, name, l.files.sum())
 		l.snapshot, l.files = "", contents{}
+		return
 	}
+	l.must("SetName", fields{"token": token(), "name": name}, nil)
 }
 
 // A vm reads a snapshot lazily, with too small a cache to hide anything.

@@ -24,6 +24,15 @@ func (p *pool) add(id string) {
 	p.ids = append(p.ids[max(0, len(p.ids)-7):], id)
 }
 
+// drop forgets a deleted snapshot, so that most moves succeed.
+func (p *pool) drop(id string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.Index(p.ids, id); i >= 0 && len(p.ids) > 1 {
+		p.ids = slices.Delete(p.ids, i, i+1)
+	}
+}
+
 func (p *pool) any() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -49,7 +58,10 @@ func (a *audit) raceForNames() {
 	for range 4 {
 		var sent record
 		a.repeat(10*time.Millisecond, func() {
-			sent = append(sent, a.moveName(a.hotName(), targets.any()))
+			e := a.moveName(a.hotName(), targets.any())
+			if sent = append(sent, e); e.Err == "snapshot_deleted" {
+				targets.drop(e.Snapshot)
+			}
 			again := pick(sent)
 			again.Op = "replay"
 			a.setName(again)
