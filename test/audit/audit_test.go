@@ -44,6 +44,7 @@ type audit struct {
 	cluster     *local.Cluster
 	nodes       []string
 	sdk         *client.Client
+	distant     *client.Client // its pins are slow
 }
 
 func TestAudit(t *testing.T) {
@@ -95,11 +96,15 @@ func start(t *testing.T) *audit {
 	var cancel context.CancelFunc
 	a.ctx, cancel = context.WithTimeout(t.Context(), *duration+patience)
 	t.Cleanup(cancel)
-	var err error
-	if a.sdk, err = client.New(client.Config{Nodes: a.nodes}); err != nil {
-		t.Fatal(err)
+	connect := func(network *http.Client) *client.Client {
+		sdk, err := client.New(client.Config{Nodes: a.nodes, NodeHTTP: network})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = sdk.Close(a.ctx) }) // the rules have seen to its holds
+		return sdk
 	}
-	t.Cleanup(func() { _ = a.sdk.Close(a.ctx) }) // the rules have seen to its holds
+	a.sdk, a.distant = connect(nil), connect(&http.Client{Transport: slowPins{}})
 	return a
 }
 

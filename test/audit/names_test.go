@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
 // A pool has the newest snapshots, deleted or not, for which users race.
@@ -70,10 +72,23 @@ func (a *audit) raceForNames() {
 	a.repeat(60*time.Millisecond, func() { a.remove(targets.any()) })
 	a.repeat(10*time.Millisecond, func() { a.getName(a.hotName()) })
 	a.repeat(10*time.Millisecond, func() { a.listName(a.hotName()) })
-	for i := range 3 {
-		holder := a.register(fmt.Sprint("reader", i), "1")
-		a.repeat(10*time.Millisecond, func() { a.pinName(holder, a.hotName()) })
+	for i := range 6 {
+		host := a.distant.Host(a.register(fmt.Sprint("reader", i), "1"))
+		a.repeat(0, func() { a.pinName(host, a.hotName()) })
 	}
+}
+
+// slowPins is a network on which a name has time to move between its lookup and the pin.
+type slowPins struct{}
+
+func (slowPins) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Header.Get("Upgrade") != "" {
+		return nil, errors.New("a trunk would hide the pins")
+	}
+	if strings.HasSuffix(req.URL.Path, "/Pin") {
+		time.Sleep(rand.N(100 * time.Millisecond))
+	}
+	return plain.Transport.RoundTrip(req)
 }
 
 func (a *audit) moveName(name, to string) event {
@@ -121,9 +136,9 @@ func (a *audit) listName(name string) {
 	a.end(e)
 }
 
-func (a *audit) pinName(holder, name string) {
+func (a *audit) pinName(host *client.Host, name string) {
 	e := a.begin(event{Op: "pin", Name: name})
-	hold, err := a.sdk.Host(holder).Pin(a.ctx, name)
+	hold, err := host.Pin(a.ctx, name)
 	if e.Err = message(err); errors.Is(err, api.NotFound) {
 		e.Err = "not_found"
 	}
