@@ -28,10 +28,11 @@ demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM,
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores.
-test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, the tests with the race detector, and a short torture
+test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, the tests with the race detector, and a short torture and audit
 	go test ./internal/sim -run Schedules -schedules 5000
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -v '/torture$$')
+	go test -race -count=1 -timeout 30m $$(go list ./... | grep -Ev '/(torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
+	go test -count=1 ./test/audit
 	go test -C peers -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
@@ -101,6 +102,10 @@ torture: $(addprefix torture-,1 2 3 4 5 6 7 8) ## Break clusters under load for 
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
+
+AUDIT := -duration 10m -seed 1
+audit: ## Break a cluster under users of names, hosts and files, and check their record; see docs/audit.md
+	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
