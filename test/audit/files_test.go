@@ -64,10 +64,10 @@ func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
 	file, err := os.Create(path)
 	l.local(err)
 	defer file.Close()
-	for range 1 + rand.N(6) {
+	for left := rand.N(6); left >= 0; left-- {
 		from := rand.N(size) / block * block
 		some := data[from:min(size, from+block*(1+rand.N(100)))]
-		if clear(some); rand.N(3) > 0 {
+		if clear(some); left == 0 || rand.N(3) > 0 { // a file of zeros would need no store
 			crypto.Read(some)
 		}
 		_, err = file.WriteAt(some, int64(from))
@@ -148,7 +148,7 @@ func (l *lineage) squash(signal os.Signal) {
 	l.must("SetName", fields{"token": token(), "name": name}, nil)
 }
 
-// A vm reads a snapshot lazily, with too small a cache to hide anything.
+// A vm reads a snapshot lazily.
 type vm struct {
 	*audit
 	holder string
@@ -157,11 +157,11 @@ type vm struct {
 	files  contents
 }
 
-func (l *lineage) open(holder string) *vm {
+func (l *lineage) open(holder string, cache int64) *vm {
 	v, e := &vm{audit: l.audit, holder: holder, files: l.files}, l.begin(event{Op: "call", Name: "lazy.Open"})
 	var err error
 	if v.hold, err = l.sdk.Host(holder).Pin(l.ctx, l.snapshot); err == nil {
-		v.disks, err = lazy.Open(l.ctx, v.hold, lazy.Options{Cache: 256 << 10})
+		v.disks, err = lazy.Open(l.ctx, v.hold, lazy.Options{Cache: cache})
 	}
 	if e.Err = message(err); l.end(e).Err != "" {
 		return nil
@@ -199,7 +199,7 @@ func (a *audit) checkpoint(large bool) {
 		if l.snapshot == "" {
 			l.push(nil)
 		}
-		before, vm := l.snapshot, l.open(holder)
+		before, vm := l.snapshot, l.open(holder, 256<<10)
 		if vm == nil {
 			return
 		}

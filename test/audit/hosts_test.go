@@ -136,7 +136,7 @@ func (a *audit) die() {
 	name := dying + token()
 	holder, l := a.register(name, "1"), a.newLineage(false)
 	l.push(nil)
-	vm := l.open(holder)
+	vm := l.open(holder, -1) // a cache could have all of it, and never miss the layers
 	if vm == nil {
 		return
 	}
