@@ -104,6 +104,7 @@ torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
 
 AUDIT := -duration 10m -seed 1
+.PHONY: audit
 audit: ## Break a cluster under users of names, hosts and files, and check their record; see docs/audit.md
 	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
 
