@@ -22,6 +22,7 @@ type options struct {
 	tidemark    string
 	bench       []string // flags for `tidemark bench`
 	stores      int
+	shards      int
 	connections int
 	scratch     string
 }
@@ -30,8 +31,9 @@ func main() {
 	var o options
 	flag.StringVar(&o.tidemark, "tidemark", "bin/tidemark", "the program")
 	flag.IntVar(&o.stores, "stores", 1, "how many object stores")
-	flag.IntVar(&o.connections, "connections", 96, "the size of plain PostgreSQL's pool")
-	flag.StringVar(&o.scratch, "containerd-dir", "/dev/shm", "where containerd keeps its data; in memory its syncs are free")
+	flag.IntVar(&o.shards, "shards", 12, "how many shards the engines have")
+	flag.IntVar(&o.connections, "connections", 128, "the size of plain PostgreSQL's pool")
+	flag.StringVar(&o.scratch, "memory", "/dev/shm", "a file system in memory, for the stores' objects and for all of containerd")
 	bench := flag.String("bench", "--find-capacity", "flags for tidemark bench")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "usage: peers [flags] {raft | postgres | plain | containerd:LAYERS}...")
@@ -62,10 +64,8 @@ func main() {
 
 func (o options) measure(ctx context.Context, system string) (any, error) {
 	switch system {
-	case "raft", "postgres":
-		return o.runBench(ctx, "--engine", system, "--stores", strconv.Itoa(o.stores))
-	case "plain":
-		return o.runPlain(ctx)
+	case "raft", "postgres", "plain":
+		return o.runCluster(ctx, system)
 	}
 	size, named := strings.CutPrefix(system, "containerd:")
 	layers, err := strconv.Atoi(size)

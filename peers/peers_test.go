@@ -11,12 +11,12 @@ import (
 
 // The benchmark checks every answer, and watches garbage go.
 func TestPlainPassesTheBenchmarksChecks(t *testing.T) {
-	o := options{tidemark: filepath.Join(t.TempDir(), "tidemark"), stores: 2, connections: 16,
+	o := options{tidemark: filepath.Join(t.TempDir(), "tidemark"), stores: 2, scratch: t.TempDir(), connections: 16,
 		bench: strings.Fields("--layers 20000 --working-set 500 --holders 20 --holds 100 --rate 100 --warmup 5s --duration 10s")}
 	if output, err := exec.Command("go", "build", "-C", "..", "-o", o.tidemark, "./cmd/tidemark").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	s, err := o.runPlain(t.Context())
+	s, err := o.runCluster(t.Context(), "plain")
 	if err != nil || s.Requests == 0 || s.Reclaim == 0 || s.Reclaim >= 60 {
 		t.Fatalf("%+v, %v", s, err)
 	}

@@ -22,6 +22,19 @@ func (s *Server) ListSnapshots(ctx context.Context, req *api.ListSnapshotsReques
 	return &api.ListSnapshotsResponse{Snapshots: snapshots}, explain(err)
 }
 
+// GetSnapshot says only whether the snapshot is there.
+func (s *Server) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
+	id, err := ids.ParseSnapshot(req.Snapshot)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	tag, err := s.db.Exec(ctx, `SELECT FROM snapshots WHERE id = $1`, id.Serial)
+	if err == nil && tag.RowsAffected() == 0 {
+		return nil, api.Errorf(api.SnapshotDeleted, "refused")
+	}
+	return &api.GetSnapshotResponse{Snapshot: &api.Snapshot{Id: req.Snapshot}}, explain(err)
+}
+
 // GetCollector answers from the server's statistics, because counting rows
 // would slow the run that it is asked in.
 func (s *Server) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
