@@ -46,15 +46,16 @@ LAYERS := 2000000
 STORES := 4
 BENCH := --find-capacity
 CONTAINERD_LAYERS := 10000 100000 1000000
-BENCH := bin/tidemark bench --layers 20000000 --json
+
+STANDARD := bin/tidemark bench --layers 20000000 --json
 bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minutes, on a quiet machine)
-	$(BENCH) --rate 4000 --find-capacity
-	$(BENCH) --rate 8000 --duration 10m
-	$(BENCH) --rate 8000 --duration 1m --collector=false
-	$(BENCH) --rate 8000 --duration 1m
-	$(BENCH) deep --rate 4000
-	$(BENCH) stampede --rate 4000
-	$(BENCH) purge --rate 4000 --count 1000000
+	$(STANDARD) --rate 4000 --find-capacity
+	$(STANDARD) --rate 8000 --duration 10m
+	$(STANDARD) --rate 8000 --duration 1m --collector=false
+	$(STANDARD) --rate 8000 --duration 1m
+	$(STANDARD) deep --rate 4000
+	$(STANDARD) stampede --rate 4000
+	$(STANDARD) purge --rate 4000 --count 1000000
 
 plots: ## Draw docs/results/*.svg from the tables beside them (needs gnuplot)
 	cd docs/results && gnuplot plots.gnuplot
