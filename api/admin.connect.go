@@ -61,6 +61,12 @@ const (
 	// AdminServiceSetNodeDutyProcedure is the fully-qualified name of the AdminService's SetNodeDuty
 	// RPC.
 	AdminServiceSetNodeDutyProcedure = "/tidemark.v1.AdminService/SetNodeDuty"
+	// AdminServiceBackUpShardProcedure is the fully-qualified name of the AdminService's BackUpShard
+	// RPC.
+	AdminServiceBackUpShardProcedure = "/tidemark.v1.AdminService/BackUpShard"
+	// AdminServiceSettleShardProcedure is the fully-qualified name of the AdminService's SettleShard
+	// RPC.
+	AdminServiceSettleShardProcedure = "/tidemark.v1.AdminService/SettleShard"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
 	AdminServiceLoadFillerProcedure = "/tidemark.v1.AdminService/LoadFiller"
 )
@@ -77,6 +83,8 @@ type AdminServiceClient interface {
 	DryRunMark(context.Context, *DryRunMarkRequest) (*DryRunMarkResponse, error)
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
+	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
+	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -151,6 +159,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetNodeDuty")),
 			connect.WithClientOptions(opts...),
 		),
+		backUpShard: connect.NewClient[BackUpShardRequest, BackUpShardResponse](
+			httpClient,
+			baseURL+AdminServiceBackUpShardProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("BackUpShard")),
+			connect.WithClientOptions(opts...),
+		),
+		settleShard: connect.NewClient[SettleShardRequest, SettleShardResponse](
+			httpClient,
+			baseURL+AdminServiceSettleShardProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SettleShard")),
+			connect.WithClientOptions(opts...),
+		),
 		loadFiller: connect.NewClient[LoadFillerRequest, LoadFillerResponse](
 			httpClient,
 			baseURL+AdminServiceLoadFillerProcedure,
@@ -172,6 +192,8 @@ type adminServiceClient struct {
 	dryRunMark      *connect.Client[DryRunMarkRequest, DryRunMarkResponse]
 	check           *connect.Client[CheckRequest, CheckResponse]
 	setNodeDuty     *connect.Client[SetNodeDutyRequest, SetNodeDutyResponse]
+	backUpShard     *connect.Client[BackUpShardRequest, BackUpShardResponse]
+	settleShard     *connect.Client[SettleShardRequest, SettleShardResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
 }
 
@@ -265,6 +287,24 @@ func (c *adminServiceClient) SetNodeDuty(ctx context.Context, req *SetNodeDutyRe
 	return nil, err
 }
 
+// BackUpShard calls tidemark.v1.AdminService.BackUpShard.
+func (c *adminServiceClient) BackUpShard(ctx context.Context, req *BackUpShardRequest) (*BackUpShardResponse, error) {
+	response, err := c.backUpShard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SettleShard calls tidemark.v1.AdminService.SettleShard.
+func (c *adminServiceClient) SettleShard(ctx context.Context, req *SettleShardRequest) (*SettleShardResponse, error) {
+	response, err := c.settleShard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LoadFiller calls tidemark.v1.AdminService.LoadFiller.
 func (c *adminServiceClient) LoadFiller(ctx context.Context, req *LoadFillerRequest) (*LoadFillerResponse, error) {
 	response, err := c.loadFiller.CallUnary(ctx, connect.NewRequest(req))
@@ -286,6 +326,8 @@ type AdminServiceHandler interface {
 	DryRunMark(context.Context, *DryRunMarkRequest) (*DryRunMarkResponse, error)
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
+	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
+	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -356,6 +398,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetNodeDuty")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceBackUpShardHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceBackUpShardProcedure,
+		svc.BackUpShard,
+		connect.WithSchema(adminServiceMethods.ByName("BackUpShard")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSettleShardHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSettleShardProcedure,
+		svc.SettleShard,
+		connect.WithSchema(adminServiceMethods.ByName("SettleShard")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceLoadFillerHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceLoadFillerProcedure,
 		svc.LoadFiller,
@@ -384,6 +438,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCheckHandler.ServeHTTP(w, r)
 		case AdminServiceSetNodeDutyProcedure:
 			adminServiceSetNodeDutyHandler.ServeHTTP(w, r)
+		case AdminServiceBackUpShardProcedure:
+			adminServiceBackUpShardHandler.ServeHTTP(w, r)
+		case AdminServiceSettleShardProcedure:
+			adminServiceSettleShardHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
 			adminServiceLoadFillerHandler.ServeHTTP(w, r)
 		default:
@@ -433,6 +491,14 @@ func (UnimplementedAdminServiceHandler) Check(context.Context, *CheckRequest) (*
 
 func (UnimplementedAdminServiceHandler) SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.SetNodeDuty is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.BackUpShard is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.SettleShard is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error) {

@@ -168,6 +168,7 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 type ResumeCollectorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *ResumeCollectorRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ResumeCollectorRequest) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type ResumeCollectorResponse struct {
@@ -951,6 +959,258 @@ func (x *SetNodeDutyResponse) GetShards() []uint32 {
 	return nil
 }
 
+// Copies one shard to the bucket, as it is at one moment. Shard 0 must come after all the
+// others have answered, and completes the backup.
+type BackUpShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Backup        string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"` // the time in UTC at which it began, such as 20270104T110000.000Z
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackUpShardRequest) Reset() {
+	*x = BackUpShardRequest{}
+	mi := &file_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackUpShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackUpShardRequest) ProtoMessage() {}
+
+func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackUpShardRequest.ProtoReflect.Descriptor instead.
+func (*BackUpShardRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BackUpShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackUpShardRequest) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+type BackUpShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          int64                  `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // in the bucket
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackUpShardResponse) Reset() {
+	*x = BackUpShardResponse{}
+	mi := &file_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackUpShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackUpShardResponse) ProtoMessage() {}
+
+func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackUpShardResponse.ProtoReflect.Descriptor instead.
+func (*BackUpShardResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BackUpShardResponse) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *BackUpShardResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// A step in making a restored catalog agree with itself and the bucket. Leave it to
+// `tidemark fsck`: finishing too soon can let a layer be deleted early.
+type SettleShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FinishAt      *int64                 `protobuf:"varint,2,opt,name=finish_at,json=finishAt,proto3,oneof" json:"finish_at,omitempty"` // makes no pass, and lets the shard grant if it has these `changes`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleShardRequest) Reset() {
+	*x = SettleShardRequest{}
+	mi := &file_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleShardRequest) ProtoMessage() {}
+
+func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
+func (*SettleShardRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SettleShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SettleShardRequest) GetFinishAt() int64 {
+	if x != nil && x.FinishAt != nil {
+		return *x.FinishAt
+	}
+	return 0
+}
+
+type SettleShardResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Unsettled        bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Shards           uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`   // exact on shard 0
+	Changes          int64                  `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"` // these count from the restore
+	DroppedLayers    int64                  `protobuf:"varint,4,opt,name=dropped_layers,json=droppedLayers,proto3" json:"dropped_layers,omitempty"`
+	DroppedSnapshots int64                  `protobuf:"varint,5,opt,name=dropped_snapshots,json=droppedSnapshots,proto3" json:"dropped_snapshots,omitempty"`
+	DroppedHolds     int64                  `protobuf:"varint,6,opt,name=dropped_holds,json=droppedHolds,proto3" json:"dropped_holds,omitempty"`
+	DroppedNames     int64                  `protobuf:"varint,7,opt,name=dropped_names,json=droppedNames,proto3" json:"dropped_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SettleShardResponse) Reset() {
+	*x = SettleShardResponse{}
+	mi := &file_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleShardResponse) ProtoMessage() {}
+
+func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
+func (*SettleShardResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SettleShardResponse) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
+}
+
+func (x *SettleShardResponse) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetChanges() int64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetDroppedLayers() int64 {
+	if x != nil {
+		return x.DroppedLayers
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetDroppedSnapshots() int64 {
+	if x != nil {
+		return x.DroppedSnapshots
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetDroppedHolds() int64 {
+	if x != nil {
+		return x.DroppedHolds
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetDroppedNames() int64 {
+	if x != nil {
+		return x.DroppedNames
+	}
+	return 0
+}
+
 // Adds sealed layers that have no objects, to measure a big catalog. Their kind is "filler".
 // Nodes refuse it unless `testing.filler` is set.
 type LoadFillerRequest struct {
@@ -965,7 +1225,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1237,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1250,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -1033,7 +1293,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1305,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1318,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -1100,7 +1360,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1372,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1385,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -1143,9 +1403,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\".\n" +
+	"\x16PauseCollectorResponse\"J\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x19\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\bR\brestored\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x04\n" +
@@ -1200,7 +1461,26 @@ const file_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x11.tidemark.v1.DutyR\x04duty\"-\n" +
 	"\x13SetNodeDutyResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x84\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"B\n" +
+	"\x12BackUpShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"?\n" +
+	"\x13BackUpShardResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"Z\n" +
+	"\x12SettleShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\tfinish_at\x18\x02 \x01(\x03H\x00R\bfinishAt\x88\x01\x01B\f\n" +
+	"\n" +
+	"_finish_at\"\x83\x02\n" +
+	"\x13SettleShardResponse\x12\x1c\n" +
+	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
+	"\achanges\x18\x03 \x01(\x03R\achanges\x12%\n" +
+	"\x0edropped_layers\x18\x04 \x01(\x03R\rdroppedLayers\x12+\n" +
+	"\x11dropped_snapshots\x18\x05 \x01(\x03R\x10droppedSnapshots\x12#\n" +
+	"\rdropped_holds\x18\x06 \x01(\x03R\fdroppedHolds\x12#\n" +
+	"\rdropped_names\x18\a \x01(\x03R\fdroppedNames\"\x84\x01\n" +
 	"\x11LoadFillerRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1217,7 +1497,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
-	"\fDUTY_REMOVED\x10\x032\x9a\a\n" +
+	"\fDUTY_REMOVED\x10\x032\xbe\b\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -1229,7 +1509,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"DryRunMark\x12\x1e.tidemark.v1.DryRunMarkRequest\x1a\x1f.tidemark.v1.DryRunMarkResponse\x12>\n" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12P\n" +
-	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12M\n" +
+	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12P\n" +
+	"\vBackUpShard\x12\x1f.tidemark.v1.BackUpShardRequest\x1a .tidemark.v1.BackUpShardResponse\x12P\n" +
+	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12M\n" +
 	"\n" +
 	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1246,7 +1528,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_admin_proto_goTypes = []any{
 	(Duty)(0),                       // 0: tidemark.v1.Duty
 	(*PauseCollectorRequest)(nil),   // 1: tidemark.v1.PauseCollectorRequest
@@ -1264,47 +1546,55 @@ var file_admin_proto_goTypes = []any{
 	(*CheckResponse)(nil),           // 13: tidemark.v1.CheckResponse
 	(*SetNodeDutyRequest)(nil),      // 14: tidemark.v1.SetNodeDutyRequest
 	(*SetNodeDutyResponse)(nil),     // 15: tidemark.v1.SetNodeDutyResponse
-	(*LoadFillerRequest)(nil),       // 16: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 17: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 18: tidemark.v1.LoadFillerResponse
-	(*NodeStatus)(nil),              // 19: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 20: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 21: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 22: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 23: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 24: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 25: tidemark.v1.ListDeletionsResponse
+	(*BackUpShardRequest)(nil),      // 16: tidemark.v1.BackUpShardRequest
+	(*BackUpShardResponse)(nil),     // 17: tidemark.v1.BackUpShardResponse
+	(*SettleShardRequest)(nil),      // 18: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),     // 19: tidemark.v1.SettleShardResponse
+	(*LoadFillerRequest)(nil),       // 20: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 21: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 22: tidemark.v1.LoadFillerResponse
+	(*NodeStatus)(nil),              // 23: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 24: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 25: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 26: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 27: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 28: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 29: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	19, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	23, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	9,  // 1: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
 	6,  // 2: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
 	0,  // 3: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	17, // 4: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	21, // 4: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
 	7,  // 5: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	20, // 6: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	21, // 7: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	22, // 8: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	24, // 6: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	25, // 7: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	26, // 8: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
 	1,  // 9: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
 	3,  // 10: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
 	5,  // 11: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
 	10, // 12: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
 	12, // 13: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
 	14, // 14: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	16, // 15: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	8,  // 16: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	23, // 17: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	24, // 18: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	25, // 19: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	2,  // 20: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	4,  // 21: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	6,  // 22: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	11, // 23: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	13, // 24: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	15, // 25: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	18, // 26: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	16, // [16:27] is the sub-list for method output_type
-	5,  // [5:16] is the sub-list for method input_type
+	16, // 15: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	18, // 16: tidemark.v1.AdminService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	20, // 17: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	8,  // 18: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	27, // 19: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	28, // 20: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	29, // 21: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	2,  // 22: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	4,  // 23: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	6,  // 24: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	11, // 25: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	13, // 26: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	15, // 27: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	17, // 28: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	19, // 29: tidemark.v1.AdminService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	22, // 30: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1316,13 +1606,14 @@ func file_admin_proto_init() {
 		return
 	}
 	file_insight_proto_init()
+	file_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

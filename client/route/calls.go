@@ -153,3 +153,11 @@ func (r *Router) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*a
 func (r *Router) SetNodeDuty(ctx context.Context, req *api.SetNodeDutyRequest) (*api.SetNodeDutyResponse, error) {
 	return call(ctx, r, anyShard, (*node).SetNodeDuty, req)
 }
+
+func (r *Router) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).BackUpShard, req)
+}
+
+func (r *Router) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).SettleShard, req)
+}

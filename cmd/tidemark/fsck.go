@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backup"
 )
 
 func init() {
@@ -16,12 +17,17 @@ func init() {
 		Short: "Check the catalog against itself and against the store",
 		Long: `Fsck checks every shard while the cluster serves. On a big catalog that takes
 minutes. It exits with 5 if it finds a problem. A shard that has lost an object
-also stops deleting, until gc resume. Strays are no problem: they are removed.`,
+also stops deleting, until gc resume. Strays are no problem: they are removed.
+
+After a restore it first settles the catalog, which until then grants nothing.`,
 		Example: `  tidemark fsck
   tidemark fsck --json | jq -r '.problems[]'`,
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
+		if err := settle(ctx, cmd, r); err != nil {
+			return err
+		}
 		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "PROBLEMS")
 		checks, err := onEveryShard(ctx, r, func(shard uint32) (*api.CheckResponse, error) {
 			return r.Raw().Check(ctx, &api.CheckRequest{Shard: shard})
@@ -41,4 +47,19 @@ also stops deleting, until gc resume. Strays are no problem: they are removed.`,
 		return err
 	})
 	root.AddCommand(cmd)
+}
+
+func settle(ctx context.Context, cmd *cobra.Command, r *remote) error {
+	if _, err := countShards(ctx, r); err != nil {
+		return err
+	}
+	shards, err := backup.Settle(ctx, r.Raw())
+	if err != nil {
+		return fmt.Errorf("settling the restored catalog: %w", err)
+	}
+	for shard, s := range shards {
+		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names of the backup\n",
+			shard, s.DroppedLayers, s.DroppedSnapshots, s.DroppedHolds, s.DroppedNames)
+	}
+	return nil
 }

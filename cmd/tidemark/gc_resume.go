@@ -8,6 +8,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
+const resumePlan = `Every object that the restored catalog does not keep will be deleted for good. That
+includes all layers made after the backup (fsck counts them as strays), and those that
+were held only by holds taken after it. Stop every VM that has not pinned its layers again.`
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "resume",
@@ -17,12 +21,20 @@ first.`,
 		Example: `  tidemark gc resume`,
 		Args:    cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		r.row("SHARD", "COLLECTOR")
-		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
-			return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard})
-		}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })
-		return err
+	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		resume := func(ctx context.Context) error {
+			r.row("SHARD", "COLLECTOR")
+			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
+				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored})
+			}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })
+			return err
+		}
+		if *restored {
+			return r.confirmed(cmd, resumePlan, resume)
+		}
+		return resume(ctx)
 	})
+	r.asksFirst(cmd)
 	gcGroup.AddCommand(cmd)
 }

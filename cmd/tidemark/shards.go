@@ -11,20 +11,28 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// onEveryShard asks all shards at once, and prints the answers in order, a row
-// for each. A shard that fails does not hide the others. Its answer is nil.
-func onEveryShard[T proto.Message](ctx context.Context, r *remote, ask func(shard uint32) (T, error), cells func(T) []any) ([]T, error) {
+func countShards(ctx context.Context, r *remote) (int, error) {
 	// Even a command with no timeout should not wait for ever for a wrong URL.
 	first, cancel := context.WithTimeout(ctx, briefly)
 	defer cancel()
 	topology, err := r.Raw().GetTopology(first, &api.GetTopologyRequest{})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	if len(topology.Leaders) == 0 {
-		return nil, fmt.Errorf("%w: the node does not know the shards yet; try again", api.Unavailable)
+		return 0, fmt.Errorf("%w: the node does not know the shards yet; try again", api.Unavailable)
 	}
-	answers := make([]T, len(topology.Leaders))
+	return len(topology.Leaders), nil
+}
+
+// onEveryShard asks all shards at once, and prints the answers in order, a row
+// for each. A shard that fails does not hide the others. Its answer is nil.
+func onEveryShard[T proto.Message](ctx context.Context, r *remote, ask func(shard uint32) (T, error), cells func(T) []any) ([]T, error) {
+	shards, err := countShards(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]T, shards)
 	errs := make([]error, len(answers))
 	var wg sync.WaitGroup
 	for shard := range answers {

@@ -147,7 +147,12 @@ func (tx *Tx) Adopt(id ids.Layer) {
 // has said, after it was sealed, that its object is missing or wrong. Such a
 // loss means a bug or an intruder, and more deletion could only add to it.
 func (tx *Tx) ReportLost(id ids.Layer) (lost bool) {
-	if l, err := tx.Layer(id); err != nil || l.State != Sealed {
+	l, err := tx.Layer(id)
+	if err != nil || l.State != Sealed {
+		return false
+	}
+	if !tx.State.Restore.Walked() { // it was deleted after the backup
+		tx.drop(l)
 		return false
 	}
 	tx.Pause(fmt.Sprintf("alarm: the object of sealed layer %v is missing or damaged; run tidemark fsck", id))

@@ -11,7 +11,7 @@
 //
 // Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
 // keys.go draws the schema. Comments cite the invariants of ARCHITECTURE.md
-// as I1 to I11.
+// as I1 to I12.
 package catalog
 
 import "errors"

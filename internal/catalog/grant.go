@@ -7,6 +7,9 @@ func (tx *Tx) admit(holder ids.Holder) error {
 	if tx.State.admitted.has(holder) {
 		return nil
 	}
+	if tx.State.Restore.Unsettled() {
+		return ErrUnsettled
+	}
 	if !tx.Issued(holder) {
 		return UnknownHolder
 	}

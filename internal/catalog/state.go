@@ -22,6 +22,7 @@ type State struct {
 
 	Mark, Reconcile Pass
 	Counts          Counts
+	Restore         Restore
 
 	version     int
 	nextSerial  uint64
@@ -52,7 +53,10 @@ type Counts struct {
 
 func (s *State) fields(c *codec) {
 	number(c, &s.version)
-	c.flags(&s.Ready)
+	later := s.Restore.generation != 0
+	if c.flags(&s.Ready, &later); later {
+		s.Restore.fields(c)
+	}
 	c.text(&s.Secret)
 	number(c, &s.Shards)
 	number(c, &s.Horizon)
@@ -88,7 +92,7 @@ func Load(rows engine.Reader, now int64) (State, error) {
 	// keeps object keys unique even after an operator accepts a loss of
 	// commits, which takes the counter back (I4).
 	const serialsPerMilli, latestMilli = 4096, 1 << 48
-	s.nextSerial = max(s.nextSerial, 1, uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
+	s.nextSerial = max(s.nextSerial, 1, uint64(s.Restore.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
 	return s, nil
 }
 

@@ -15,15 +15,25 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	if err := c.checkRows(ctx, report); err != nil {
 		return nil, err
 	}
+	if err := c.checkObjects(ctx, report); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// Walk reports every sealed layer whose object is lost to the arbiter.
+func (c *Collector) Walk(ctx context.Context) error { return c.checkObjects(ctx, &api.CheckResponse{}) }
+
+func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	state := view.State()
 	if view.Err() != nil {
-		return nil, view.Err()
+		return view.Err()
 	}
 	for w := newWalk(c, 0, state.NextSerial()); ctx.Err() == nil; {
 		page, err := w.next(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		report.Layers += int64(page.layers)
 		report.Filler += int64(page.filler)
@@ -33,10 +43,10 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 			note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
 		}
 		if page.last {
-			return report, nil
+			return nil
 		}
 	}
-	return nil, ctx.Err()
+	return ctx.Err()
 }
 
 func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) error {

@@ -39,6 +39,9 @@ type Node struct {
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
 
+	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
+	BackupEvery time.Duration `toml:"backup_every,omitzero"`
+
 	// Engine is what stores and replicates the catalog. It never changes.
 	Engine   string   `toml:"engine"`
 	Postgres Postgres `toml:"postgres"`
@@ -177,6 +180,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("replicas: use 1, 3 or 5")
 	case n.ReplaceAfter < time.Second:
 		return fmt.Errorf(`replace_after: use a duration of "1s" or more`)
+	case n.BackupEvery != 0 && n.BackupEvery < time.Second:
+		return fmt.Errorf(`backup_every: use a duration such as "6h", or leave it out`)
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
@@ -32,6 +33,9 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 }
 
 func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) error {
+	if err := backup.Load(ctx, n.layers, id, rows); err != nil {
+		return err
+	}
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
@@ -43,7 +47,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local := &server.Local{
 		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers()},
 		Collector: &collector.Collector{
-			Shard: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(),
+			Shard: id, Arbiter: loop, Store: &leased{Layers: n.layers}, Peers: n.router.Peers(),
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
@@ -58,6 +62,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		if id == 0 {
 			n.watchHosts(ctx, group, local)
 		}
+		n.keepBackups(ctx, group, local)
 		defer n.router.Lead(local)()
 		group.Go(func() error {
 			chore.Run(ctx, log, local.Chores(collector.DefaultSizes.Batch))

@@ -86,7 +86,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error) {
 	if n.config.Engine == config.EnginePostgres {
 		database, err := postgres.Open(postgres.Options{
-			Config: n.config, Log: n.log, Repository: n.layers.Repository(), Founded: n.layers.Founded,
+			Config: n.config, Log: n.log, Repository: n.layers.Cluster(), Founded: n.layers.Founded,
 		})
 		if err != nil {
 			return nil, err
@@ -96,7 +96,7 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	}
 	replicas, err := raft.Open(raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
-		Repository: n.layers.Repository(), Founded: n.layers.Founded,
+		Repository: n.layers.Cluster(), Founded: n.layers.Founded,
 	})
 	if err != nil {
 		return nil, err

@@ -41,12 +41,9 @@ func lockDir(dir string) (unlock func() error, err error) {
 // remembers it, so that a node can restart while the store is down. An empty
 // or damaged one learns it from the bucket.
 func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*store.Layers, error) {
-	buckets := make([]store.Bucket, len(c.Stores))
-	for i, s := range c.Stores {
-		var err error
-		if buckets[i], err = store.NewS3(s); err != nil {
-			return nil, err
-		}
+	buckets, err := store.OpenAll(c.Stores)
+	if err != nil {
+		return nil, err
 	}
 	path := filepath.Join(c.Dir, "repository")
 	text, err := os.ReadFile(path)
@@ -63,7 +60,7 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	}); err != nil {
 		return nil, err
 	}
-	return layers, renameio.WriteFile(path, []byte(repositoryFile(layers.Repository())), 0o600)
+	return layers, renameio.WriteFile(path, []byte(repositoryFile(layers.Cluster())), 0o600)
 }
 
 // repositoryFile has a checksum, to tell damage from another repository's name.
@@ -71,11 +68,12 @@ func repositoryFile(r ids.Repository) string {
 	return fmt.Sprintf("%s %08x\n", r, crc32.ChecksumIEEE([]byte(r)))
 }
 
-// checkBuckets stops the node if its buckets are another repository's.
+// checkBuckets stops the node if its buckets are another repository's, or pass to another cluster.
 func (n *node) checkBuckets(ctx context.Context) error {
 	err := askStore(ctx, n.log, n.layers.CheckMarkers)
 	if err == nil {
 		close(n.bucketsChecked)
+		return n.watchGeneration(ctx)
 	} else if ctx.Err() != nil {
 		return nil
 	}

@@ -63,7 +63,9 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 	if d.inProgress.Add(1) > maxCalls {
 		return "", api.Errorf(api.Overloaded, "this node has too many calls in progress; back off and retry with the same token")
 	}
-	if procedure != api.AdminServiceCheckProcedure && procedure != api.AdminServiceDryRunMarkProcedure {
+	switch procedure {
+	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure, api.AdminServiceSettleShardProcedure:
+	default:
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
@@ -39,6 +40,7 @@ const (
 type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
+	Backup    *backup.Shard
 	Watch     *watch.Watch // only on shard 0
 }
 

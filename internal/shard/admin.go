@@ -21,8 +21,14 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 }
 
 // ResumeCollector undoes a pause, an alarm's too.
-func (s *Shard) ResumeCollector(ctx context.Context, _ *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	return &api.ResumeCollectorResponse{}, s.do(ctx, (*catalog.Tx).Resume)
+func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
+		if err := tx.AcceptRestore(req.GetRestored()); err != nil {
+			return nil, api.Errorf(api.InvalidArgument, "%v", err)
+		}
+		tx.Resume()
+		return &api.ResumeCollectorResponse{}, nil
+	})
 }
 
 // LoadFiller adds layers that have no objects.

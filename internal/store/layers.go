@@ -18,6 +18,7 @@ const transferLife = time.Hour
 // part of a node that can delete, and it wants proof (I6).
 type Layers struct {
 	repository ids.Repository
+	generation int
 	buckets    []Bucket
 }
 

@@ -28,11 +28,6 @@ type marker struct {
 // trying again will not help.
 var ErrForeign = errors.New("wrong bucket")
 
-// NewLayers returns the objects of a repository, without asking the buckets.
-func NewLayers(repository ids.Repository, buckets []Bucket) *Layers {
-	return &Layers{repository, buckets}
-}
-
 // Claim is for a node that has no catalog yet. It returns the repository that
 // these founders have made in the buckets, and makes one if they are unclaimed.
 // Founders that race agree, because the marker can be created only once.
@@ -42,27 +37,28 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 		Founders:   slices.Sorted(slices.Values(founders)),
 		Buckets:    len(buckets),
 	}
+	var layers *Layers
 	for i, bucket := range buckets {
 		m.Bucket = i
-		found, err := readMarker(ctx, bucket)
+		_, err := readMarker(ctx, bucket)
 		if errors.Is(err, ErrMissing) {
 			text, _ := json.Marshal(m)
-			if err = bucket.Create(ctx, markerKey, text); err == nil || errors.Is(err, ErrExists) {
-				found, err = readMarker(ctx, bucket)
-			}
+			err = bucket.Create(ctx, markerKey, text)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrExists) {
 			return nil, err
 		}
 		if i == 0 {
-			if !slices.Equal(found.Founders, m.Founders) {
-				return nil, fmt.Errorf("%w: it belongs to repository %s, founded by %s; to join that one, use the same founders, or else use an empty bucket",
-					ErrForeign, found.Repository, strings.Join(found.Founders, ", "))
+			if layers, founders, err = Find(ctx, buckets); err != nil {
+				return nil, err
 			}
-			m.Repository = found.Repository
+			if !slices.Equal(founders, m.Founders) {
+				return nil, fmt.Errorf("%w: it belongs to repository %s, founded by %s; to join that one, use the same founders, or else use an empty bucket",
+					ErrForeign, layers.repository, strings.Join(founders, ", "))
+			}
+			m.Repository = layers.repository
 		}
 	}
-	layers := NewLayers(m.Repository, buckets)
 	return layers, layers.CheckMarkers(ctx)
 }
 
@@ -83,7 +79,7 @@ func (l *Layers) CheckMarkers(ctx context.Context) error {
 				ErrForeign, i+1, len(l.buckets), m.Bucket+1, m.Buckets)
 		}
 	}
-	return nil
+	return l.CheckGeneration(ctx)
 }
 
 func readMarker(ctx context.Context, bucket Bucket) (m marker, err error) {
@@ -96,7 +92,7 @@ func readMarker(ctx context.Context, bucket Bucket) (m marker, err error) {
 }
 
 func (l *Layers) foundedKey(shard ids.Shard) string {
-	return fmt.Sprintf("tidemark/%s/founded/%d", l.repository, shard)
+	return fmt.Sprintf("tidemark/%s/founded/%d", l.Cluster(), shard)
 }
 
 // RecordFounded notes, outside every node's disk, that a shard is about to

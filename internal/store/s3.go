@@ -64,6 +64,17 @@ func NewS3(c config.Store) (Bucket, error) {
 	return &s3{core: core, bucket: c.Bucket, where: c.URL + "/" + c.Bucket}, nil
 }
 
+// OpenAll is NewS3 for each of a repository's stores.
+func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
+	buckets = make([]Bucket, len(stores))
+	for i, s := range stores {
+		if buckets[i], err = NewS3(s); err != nil {
+			return nil, err
+		}
+	}
+	return buckets, nil
+}
+
 // failed says which request to which store an error came from.
 func (s *s3) failed(verb, key string, err error) error {
 	if err == nil {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+const restorePlan = `The repository passes to a new cluster, founded by %s, which starts from backup %s.
+The old cluster can never run again. Turn it off first; a node that still runs will exit.
+Whatever was acknowledged after the backup began may be lost:
+  - snapshots, holds, names and fences vanish, and deleted snapshots may return;
+  - every holder's ID stops working, so hosts must register again.
+No object is deleted until "tidemark fsck" and "tidemark gc resume --restored".`
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP --config FILE",
+		Short: "Hand the repository to a new cluster, which starts from a backup",
+		Long: `Restore is for a catalog whose disks are all lost. Give it the configuration of a
+node of the new cluster, and then start that cluster with empty directories.
+Read docs/operations.md first.`,
+		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
+		Args:    cobra.ExactArgs(1),
+	}
+	asker := &remote{}
+	asker.asksFirst(cmd)
+	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
+		if err := layers.CheckMarkers(ctx); err != nil {
+			return err
+		}
+		shards, err := backup.Verify(ctx, layers, args[0])
+		if err != nil {
+			return fmt.Errorf("%w; choose another from tidemark backup list", err)
+		}
+		if c.Shards < shards {
+			return fmt.Errorf("%w: the backup has %d shards; set shards to that in every node's file", errUsage, shards)
+		}
+		return asker.confirmed(cmd, fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0]), func(ctx context.Context) error {
+			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders}); err != nil {
+				return err
+			}
+			clock.Sleep(ctx, node.DeleteLease)
+			fmt.Fprintln(cmd.OutOrStdout(), "now start the new nodes with empty directories, and run tidemark fsck")
+			return nil
+		})
+	})
+	backupGroup.AddCommand(cmd)
+}

@@ -1,0 +1,166 @@
+// Package backup copies the catalog to the bucket, loads it into a new cluster,
+// and settles it there. docs/operations.md says what a restore can lose.
+//
+// Among the repository's own objects, a backup is:
+//
+//	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
+//	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
+//	backups/done/ID       that of shard 0, which is read and written last
+//
+// Shard 0 comes last so that it knows every holder, fence and shard that the
+// others mention.
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A backup's ID is the time at which it began.
+const idFormat = "20060102T150405.000Z"
+
+// atOnce is how many shards are worked on side by side.
+const atOnce = 4
+
+// Store is the part of store.Layers that backups use. It cannot delete.
+type Store interface {
+	CreateOwn(ctx context.Context, name string, data []byte) error
+	ReadOwn(ctx context.Context, name string) ([]byte, error)
+	ListOwn(ctx context.Context, prefix string) ([]string, error)
+}
+
+// A Manifest describes one shard of a backup.
+type Manifest struct {
+	Shards int    `json:"shards"` // exact in that of shard 0
+	Rows   int64  `json:"rows"`
+	Bytes  int64  `json:"bytes"`
+	State  []byte `json:"state"`
+	Parts  []part `json:"parts"`
+}
+
+type part struct {
+	SHA256  string `json:"sha256"`
+	LastKey []byte `json:"last_key"`
+}
+
+const donePrefix = "backups/done/"
+
+func manifestName(id string, shard ids.Shard) string {
+	if shard == 0 {
+		return donePrefix + id
+	}
+	return fmt.Sprintf("backups/%s/%d.manifest", id, shard)
+}
+
+func partName(id string, shard ids.Shard, p part) string {
+	return fmt.Sprintf("backups/%s/%d/%s", id, shard, p.SHA256)
+}
+
+// ReadManifest fails with store.ErrMissing if the backup lacks that shard.
+func ReadManifest(ctx context.Context, s Store, id string, shard ids.Shard) (m Manifest, err error) {
+	text, err := s.ReadOwn(ctx, manifestName(id, shard))
+	if err == nil {
+		text, err = unseal(text)
+	}
+	if err != nil {
+		return m, fmt.Errorf("shard %d of backup %s: %w", shard, id, err)
+	}
+	return m, json.Unmarshal(text, &m)
+}
+
+// List returns the IDs of the complete backups, oldest first.
+func List(ctx context.Context, s Store) ([]string, error) { return s.ListOwn(ctx, donePrefix) }
+
+// Take backs up a cluster, and returns the ID and each shard's answer.
+func Take(ctx context.Context, admin api.AdminServiceClient, shards int) (string, []*api.BackUpShardResponse, error) {
+	id, replies := time.Now().UTC().Format(idFormat), make([]*api.BackUpShardResponse, max(shards, 1))
+	take := func(ctx context.Context, shard uint32) (err error) {
+		replies[shard], err = admin.BackUpShard(ctx, &api.BackUpShardRequest{Shard: shard, Backup: id})
+		return err
+	}
+	if err := onOtherShards(ctx, shards, take); err != nil {
+		return id, nil, err
+	}
+	return id, replies, take(ctx, 0)
+}
+
+// onOtherShards calls f for every shard but 0.
+func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for shard := 1; shard < shards; shard++ {
+		group.Go(func() error {
+			if err := f(ctx, uint32(shard)); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// A Schedule takes a backup whenever the bucket has no recent one, so it needs
+// no memory across failovers.
+type Schedule struct {
+	Every  time.Duration
+	Store  Store
+	Admin  api.AdminServiceClient
+	Shards func() int
+	Log    *slog.Logger
+}
+
+// Run works until ctx ends.
+func (s Schedule) Run(ctx context.Context) {
+	for rest := time.Second; clock.Sleep(ctx, rest); rest = max(s.Every/20, time.Second) {
+		if err := s.takeIfDue(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Error("the scheduled backup failed, and will be tried again", "error", err)
+		}
+	}
+}
+
+func (s Schedule) takeIfDue(ctx context.Context) error {
+	listing, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	done, err := List(listing, s.Store)
+	// One from the future, by a wild clock, must not put off all the others.
+	recent := func(id string) bool {
+		began, _ := time.Parse(idFormat, id)
+		return time.Since(began).Abs() < s.Every
+	}
+	if err != nil || slices.ContainsFunc(done, recent) {
+		return err
+	}
+	id, _, err := Take(ctx, s.Admin, s.Shards())
+	if err == nil {
+		s.Log.Info("backed up the catalog", "backup", id)
+	}
+	return err
+}
+
+// storePatience bounds one request to the store.
+const storePatience = time.Minute
+
+// create tries more than once, because one failure would cost the whole shard.
+// An object that exists is a part with the same bytes, or a manifest as good as this one.
+func create(ctx context.Context, s Store, name string, data []byte) (err error) {
+	for rest := time.Duration(0); rest < 4*time.Second && clock.Sleep(ctx, rest); rest = 2*rest + 200*time.Millisecond {
+		attempt, cancel := context.WithTimeout(ctx, storePatience)
+		err = s.CreateOwn(attempt, name, data)
+		if cancel(); err == nil || errors.Is(err, store.ErrExists) {
+			return nil
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}

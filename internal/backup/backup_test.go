@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+const testID = "20270101T000000.000Z"
+
+// A bucket is that of a repository which was restored once. It calls onCreate for each object.
+type bucket struct {
+	Store
+	objects  map[string][]byte
+	onCreate func()
+}
+
+func (b *bucket) CreateOwn(_ context.Context, name string, data []byte) error {
+	b.objects[name] = data
+	b.onCreate()
+	return nil
+}
+
+func (b *bucket) ReadOwn(_ context.Context, name string) ([]byte, error) {
+	if data, found := b.objects[name]; found {
+		return data, nil
+	}
+	return nil, store.ErrMissing
+}
+
+func (*bucket) Generation() int                                             { return 1 }
+func (*bucket) RestoredFrom(context.Context) (string, error)                { return testID, nil }
+func (*bucket) RecordFounded(context.Context, ids.Shard) error              { return nil }
+func (*bucket) HasObjects(_ context.Context, shard ids.Shard) (bool, error) { return shard == 1, nil }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func arbitrate(t *testing.T, rows engine.Shard) *arbiter.Loop {
+	order, err := arbiter.Begin(t.Context(), rows, arbiter.Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
+	must(t, err)
+	loop := arbiter.NewLoop(order)
+	go loop.Run(t.Context())
+	return loop
+}
+
+func contents(t *testing.T, rows engine.Shard) (all map[string]string, state catalog.State) {
+	all = map[string]string{}
+	view := catalog.NewCommitted(0, rows)
+	_, state = view.Export(func(key, value []byte) error {
+		all[string(key)] = string(value)
+		return nil
+	})
+	must(t, view.Err())
+	return all, state
+}
+
+// backUpHosts backs up a shard in many parts, while it changes, and returns what it had before.
+func backUpHosts(t *testing.T) (*bucket, map[string]string) {
+	rows, hosts := memory.New(), 0
+	loop := arbitrate(t, rows)
+	register := func() {
+		hosts++
+		must(t, loop.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
+			tx.Found("secret", 1)
+			_, _ = tx.Register(fmt.Sprint(hosts), "boot")
+		}))
+	}
+	for range 200 {
+		register()
+	}
+	before, _ := contents(t, rows)
+	b := &bucket{objects: map[string][]byte{}, onCreate: register}
+	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
+	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: testID})
+	if must(t, err); len(b.objects) < 10 {
+		t.Fatalf("the backup has only %d objects", len(b.objects))
+	}
+	return b, before
+}
+
+// A failing shard takes one commit, and says that it failed.
+type failing struct{ engine.Shard }
+
+func (f failing) Commit(guard engine.Guard, batch *engine.Batch) func() error {
+	err := f.Shard.Commit(guard, batch)()
+	return func() error { return errors.Join(err, errors.New("the reply was lost")) }
+}
+
+func TestALoadGoesOnAfterEachFailure(t *testing.T) {
+	b, want := backUpHosts(t)
+	rows, tries := memory.New(), 0
+	for ; Load(t.Context(), b, 0, failing{rows}) != nil; tries++ {
+		if tries > len(b.objects) {
+			t.Fatal("the load starts over each time")
+		}
+	}
+	got, state := contents(t, rows)
+	if !maps.Equal(got, want) || tries < 10 {
+		t.Errorf("%d tries loaded %d rows, and the shard had %d when the backup began", tries, len(got), len(want))
+	}
+	if state.Paused == "" || !state.Restore.Unsettled() || state.Secret == "secret" {
+		t.Errorf("the state is %+v", state)
+	}
+	// The old cluster's clock may have been centuries ahead.
+	if state, _ = catalog.Load(rows, 0); state.NextSerial() < uint64(time.Now().AddDate(200, 0, 0).UnixMilli())*4096 {
+		t.Errorf("serials go on from %d", state.NextSerial())
+	}
+}
+
+func TestDamageToAnyObjectIsNoticed(t *testing.T) {
+	b, _ := backUpHosts(t)
+	for name, data := range b.objects {
+		data[len(data)/2]++
+		_, err := Verify(t.Context(), b, testID)
+		if rows := memory.New(); err == nil || Load(t.Context(), b, 0, rows) == nil || catalog.NewView(0, rows).HasState() {
+			t.Errorf("damage to %s goes unnoticed", name)
+		}
+		data[len(data)/2]--
+	}
+	_, err := Verify(t.Context(), b, testID)
+	must(t, err)
+}
+
+func TestAShardYoungerThanTheBackupIsPausedIfItHasObjects(t *testing.T) {
+	b, _ := backUpHosts(t)
+	for shard, paused := range map[ids.Shard]bool{1: true, 2: false} {
+		rows := memory.New()
+		must(t, Load(t.Context(), b, shard, rows))
+		if _, state := contents(t, rows); strings.Contains(state.Paused, "restored") != paused || state.Ready {
+			t.Errorf("shard %d has the state %+v", shard, state)
+		}
+	}
+}

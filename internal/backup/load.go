@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// commitSize is how many bytes of rows are loaded in one commit.
+const commitSize = 256 << 10
+
+// A Source is the repository that a cluster starts from.
+type Source interface {
+	Store
+	Generation() int
+	RestoredFrom(ctx context.Context) (string, error)
+	HasObjects(ctx context.Context, shard ids.Shard) (bool, error)
+	RecordFounded(ctx context.Context, shard ids.Shard) error
+}
+
+// Load fills a shard of a restored repository, unless that has been done. It
+// comes before the shard's first arbiter. The state is written last, so a load
+// that is cut short goes on under the next leader.
+func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) error {
+	view := catalog.NewView(id, rows)
+	if from.Generation() == 0 || view.HasState() {
+		return nil
+	}
+	epoch, err := rows.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	if view.HasState() || view.Err() != nil { // only now is the read current
+		return view.Err()
+	}
+	l := loader{from: from, id: id, rows: rows, view: view, guard: engine.Guard{Epoch: epoch}}
+	if l.backup, err = from.RestoredFrom(ctx); err != nil {
+		return err
+	}
+	if err := l.load(ctx); err != nil {
+		return fmt.Errorf("loading backup %s: %w", l.backup, err)
+	}
+	if err := from.RecordFounded(ctx, id); err != nil {
+		return err
+	}
+	return l.commit()
+}
+
+type loader struct {
+	from   Source
+	backup string
+	id     ids.Shard
+	rows   engine.Shard
+	view   *catalog.View
+	guard  engine.Guard
+	batch  engine.Batch
+}
+
+// load leaves the state in the batch.
+func (l *loader) load(ctx context.Context) error {
+	m, err := ReadManifest(ctx, l.from, l.backup, 0)
+	if err != nil {
+		return err
+	}
+	if int(l.id) >= m.Shards {
+		hasObjects, err := l.from.HasObjects(ctx, l.id)
+		catalog.ImportNothing(&l.batch, l.from.Generation(), hasObjects)
+		return err
+	}
+	if m, err = ReadManifest(ctx, l.from, l.backup, l.id); err != nil {
+		return err
+	}
+	for _, p := range m.Parts {
+		if l.view.HasRow(p.LastKey) {
+			continue
+		}
+		if err := l.loadPart(ctx, p); err != nil {
+			return err
+		}
+	}
+	return catalog.ImportState(&l.batch, m.State, l.from.Generation())
+}
+
+// Verify reads all of a backup, and returns how many shards it has.
+func Verify(ctx context.Context, s Store, id string) (shards int, err error) {
+	first, err := ReadManifest(ctx, s, id, 0)
+	if err != nil {
+		return 0, err
+	}
+	verify := func(ctx context.Context, shard uint32) error {
+		m, err := ReadManifest(ctx, s, id, ids.Shard(shard))
+		for i := 0; err == nil && i < len(m.Parts); i++ {
+			_, err = readPart(ctx, s, id, ids.Shard(shard), m.Parts[i])
+		}
+		return err
+	}
+	return first.Shards, errors.Join(verify(ctx, 0), onOtherShards(ctx, first.Shards, verify))
+}
+
+func readPart(ctx context.Context, s Store, id string, shard ids.Shard, p part) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	name := partName(id, shard, p)
+	data, err := s.ReadOwn(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if sum(data) != p.SHA256 {
+		return nil, fmt.Errorf("%s is damaged", name)
+	}
+	return unseal(data)
+}
+
+func (l *loader) loadPart(ctx context.Context, p part) error {
+	data, err := readPart(ctx, l.from, l.backup, l.id, p)
+	if err != nil {
+		return err
+	}
+	if err := engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
+		if catalog.Import(&l.batch, key, value, l.id == 0); len(l.batch.Bytes()) < commitSize {
+			return nil
+		}
+		return l.commit()
+	}); err != nil {
+		return err
+	}
+	return l.commit()
+}
+
+func (l *loader) commit() error {
+	batch := l.batch
+	err := l.rows.Commit(l.guard, &batch)()
+	l.guard.Seq, l.batch = l.guard.Seq+1, engine.Batch{}
+	return err
+}

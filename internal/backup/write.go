@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// PartSize is how many bytes of rows make a part. One part is in memory at a time.
+const PartSize = 8 << 20
+
+// Parts and manifests are zstd frames, which have checksums. With valid options
+// these cannot fail.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(atOnce))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
+		return d
+	})
+)
+
+func seal(data []byte) []byte            { return encoder().EncodeAll(data, nil) }
+func unseal(data []byte) ([]byte, error) { return decoder().DecodeAll(data, nil) }
+func sum(data []byte) string             { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// A Shard does one shard's share of backing up and settling, for one epoch.
+type Shard struct {
+	ID       ids.Shard
+	Arbiter  arbiter.Arbiter
+	Store    Store
+	Peers    api.PeerServiceClient
+	Log      *slog.Logger
+	PartSize int
+	// Epoch ends with the arbiter's. A scan keeps the replica's files open, so it must end then too.
+	Epoch context.Context
+	// Walk looks for the object of every sealed layer, and reports those that are lost.
+	Walk func(context.Context) error
+}
+
+// BackUpShard copies the rows from one moment, while the shard serves.
+func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
+	if began, err := time.Parse(idFormat, req.Backup); err != nil || began.Format(idFormat) != req.Backup {
+		return nil, api.Errorf(api.InvalidArgument, "backup: give the present time in UTC, like %s", idFormat)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.Epoch, cancel)()
+	m, err := s.backUp(ctx, req.Backup)
+	if err != nil && s.Epoch.Err() != nil {
+		err = arbiter.ErrEnded
+	}
+	return &api.BackUpShardResponse{Rows: m.Rows, Bytes: m.Bytes}, err
+}
+
+func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
+	// This commit proves that the scan has all that was acknowledged before it.
+	before, err := s.state(ctx)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if before.Restore.Unsettled() {
+		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", catalog.ErrUnsettled)
+	}
+	for other := 1; s.ID == 0 && other < before.Shards; other++ {
+		if _, err := ReadManifest(ctx, s.Store, id, ids.Shard(other)); errors.Is(err, store.ErrMissing) {
+			return Manifest{}, api.Errorf(api.InvalidArgument, "shard 0 goes last, and the backup lacks shard %d; take a new one", other)
+		} else if err != nil {
+			return Manifest{}, err
+		}
+	}
+	m, err := s.writeParts(ctx, id)
+	if err != nil {
+		return m, err
+	}
+	if s.ID == 0 && m.Shards != before.Shards {
+		return m, errors.New("a shard was added during the backup")
+	}
+	text, _ := json.Marshal(m)
+	return m, create(ctx, s.Store, manifestName(id, s.ID), seal(text))
+}
+
+func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err error) {
+	var rows engine.Batch
+	var last []byte
+	flush := func() error {
+		data := seal(rows.Bytes())
+		p := part{SHA256: sum(data), LastKey: last}
+		m.Parts, m.Bytes = append(m.Parts, p), m.Bytes+int64(len(data))
+		rows, last = *engine.BatchOf(rows.Bytes()[:0]), nil
+		return create(ctx, s.Store, partName(id, s.ID, p), data)
+	}
+	view := s.Arbiter.Committed()
+	stored, state := view.Export(func(key, value []byte) error {
+		rows.Add(engine.Put, key, value)
+		if m.Rows, last = m.Rows+1, append(last[:0], key...); len(rows.Bytes()) < s.PartSize {
+			return nil
+		}
+		return flush()
+	})
+	if err = view.Err(); err == nil && last != nil {
+		err = flush()
+	}
+	m.State, m.Shards = stored, state.Shards
+	return m, err
+}
+
+func (s *Shard) state(ctx context.Context) (catalog.State, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (catalog.State, error) { return *tx.State, nil })
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// DeleteLease is how long a node deletes on one look at the bucket's generation.
+const DeleteLease = 2 * time.Second
+
+// A leased store stops deleting once a restore has handed the repository to
+// another cluster, in case the operator has left this one running.
+type leased struct {
+	*store.Layers
+	checked atomic.Pointer[time.Time]
+}
+
+func (l *leased) Delete(ctx context.Context, doomed []catalog.Doomed) ([]catalog.Doomed, error) {
+	if last, now := l.checked.Load(), time.Now(); last == nil || now.Sub(*last) > DeleteLease {
+		if err := l.CheckGeneration(ctx); err != nil {
+			return nil, err
+		}
+		l.checked.Store(&now)
+	}
+	return l.Layers.Delete(ctx, doomed)
+}
+
+// watchGeneration ends the node after such a restore, so that it acknowledges no
+// more that the new cluster will not have.
+func (n *node) watchGeneration(ctx context.Context) error {
+	for clock.Sleep(ctx, DeleteLease) {
+		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
+		err := n.layers.CheckGeneration(ask)
+		if cancel(); errors.Is(err, store.ErrForeign) {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepBackups lets a shard be backed up and settled. Shard 0 also keeps the schedule.
+func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
+	local.Backup = &backup.Shard{
+		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Peers: local.Peers, Log: local.Collector.Log,
+		PartSize: backup.PartSize, Epoch: ctx, Walk: local.Collector.Walk,
+	}
+	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {
+		group.Go(func() error {
+			backup.Schedule{Every: every, Store: n.layers, Admin: n.router.Admin(), Shards: n.engine.Shards, Log: n.log}.Run(ctx)
+			return nil
+		})
+	}
+}

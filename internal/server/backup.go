@@ -1,0 +1,22 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// Admin returns the way for this node to make an operator's calls.
+func (r *Router) Admin() api.AdminServiceClient { return calls{Router: r} }
+
+func (c calls) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
+	return via(func(l *Local, ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
+		return l.Backup.BackUpShard(ctx, req)
+	}, (*peer).BackUpShard).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+	return via(func(l *Local, ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+		return l.Backup.SettleShard(ctx, req)
+	}, (*peer).SettleShard).on(ctx, c, req.Shard, req)
+}

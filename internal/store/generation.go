@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Restore hands the repository to a new cluster. Each begins a generation, and
+// only the cluster of the last generation may run. The first cluster's is 0.
+type Restore struct {
+	Backup   string   `json:"backup"`
+	Founders []string `json:"founders"`
+}
+
+// Generation returns how many restores came before this cluster.
+func (l *Layers) Generation() int { return l.generation }
+
+// Cluster returns the name by which nodes and disks know that they belong
+// together: the repository's, and after a restore its generation too.
+func (l *Layers) Cluster() ids.Repository {
+	if l.generation == 0 {
+		return l.repository
+	}
+	return ids.Repository(fmt.Sprintf("%s.%d", l.repository, l.generation))
+}
+
+// NewLayers returns the objects of a Cluster, without asking the buckets.
+func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
+	repository, suffix, _ := strings.Cut(string(cluster), ".")
+	generation, _ := strconv.Atoi(suffix) // none is 0
+	return &Layers{repository: ids.Repository(repository), generation: generation, buckets: buckets}
+}
+
+// Find returns the repository that has the buckets, in its last generation, and
+// that generation's founders.
+func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
+	m, err := readMarker(ctx, buckets[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	l, founders := NewLayers(m.Repository, buckets), m.Founders
+	for ; ; l.generation++ {
+		next, err := l.readRestore(ctx, l.generation+1)
+		if errors.Is(err, ErrMissing) {
+			return l, founders, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+		founders = next.Founders
+	}
+}
+
+func restoreName(generation int) string { return fmt.Sprintf("restores/%d.json", generation) }
+
+func (l *Layers) readRestore(ctx context.Context, generation int) (r Restore, err error) {
+	text, err := l.ReadOwn(ctx, restoreName(generation))
+	if err != nil {
+		return r, err
+	}
+	return r, json.Unmarshal(text, &r)
+}
+
+// RestoredFrom returns the backup that began this generation.
+func (l *Layers) RestoredFrom(ctx context.Context) (string, error) {
+	r, err := l.readRestore(ctx, l.generation)
+	return r.Backup, err
+}
+
+// Supersede begins the next generation, which ends this one.
+func (l *Layers) Supersede(ctx context.Context, r Restore) error {
+	if l.generation >= catalog.MaxGeneration {
+		return fmt.Errorf("a repository can be restored only %d times", catalog.MaxGeneration)
+	}
+	r.Founders = slices.Sorted(slices.Values(r.Founders))
+	text, _ := json.Marshal(r)
+	return l.CreateOwn(ctx, restoreName(l.generation+1), text)
+}
+
+// CheckGeneration returns ErrForeign if a later generation has begun.
+func (l *Layers) CheckGeneration(ctx context.Context) error {
+	r, err := l.readRestore(ctx, l.generation+1)
+	if errors.Is(err, ErrMissing) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: backup %s was restored into a new cluster, founded by %s; this node's dir is of the old one, and must stay off",
+		ErrForeign, r.Backup, strings.Join(r.Founders, ", "))
+}
+
+// HasObjects reports whether any layer of a shard is in the buckets.
+func (l *Layers) HasObjects(ctx context.Context, shard ids.Shard) (bool, error) {
+	for _, bucket := range l.buckets {
+		if objects, more, err := bucket.List(ctx, l.repository.ShardPrefix(shard), ""); len(objects) > 0 || more || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// The repository's own objects are in the first bucket, out of the collector's
+// sight. Tidemark never overwrites or deletes one.
+func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
+
+// CreateOwn stores one of the repository's own objects, unless it exists (ErrExists).
+func (l *Layers) CreateOwn(ctx context.Context, name string, data []byte) error {
+	return l.buckets[0].Create(ctx, l.ownKey(name), data)
+}
+
+// ReadOwn reads one, or fails with ErrMissing.
+func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
+	body, err := l.buckets[0].Open(ctx, l.ownKey(name))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// ListOwn returns what follows a prefix in the names that have it, in order.
+func (l *Layers) ListOwn(ctx context.Context, prefix string) (names []string, err error) {
+	prefix = l.ownKey(prefix)
+	for after := ""; ; {
+		objects, more, err := l.buckets[0].List(ctx, prefix, after)
+		for _, o := range objects {
+			names, after = append(names, strings.TrimPrefix(o.Key, prefix)), o.Key
+		}
+		if err != nil || !more || len(objects) == 0 {
+			return names, err
+		}
+	}
+}
