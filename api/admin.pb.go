@@ -862,7 +862,7 @@ func (x *CheckResponse) GetProblems() []string {
 }
 
 // Takes a node out of service, or puts it back. It names no shard. Repeat it until no shard is
-// left: a node that is to be removed only drains until then.
+// left, and only then turn the node off.
 type SetNodeDutyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"` // its URL

@@ -127,14 +127,17 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 }
 
 // ListOwn returns what follows a prefix in the names that have it, in order.
-func (l *Layers) ListOwn(ctx context.Context, prefix string) (names []string, err error) {
-	prefix = l.ownKey(prefix)
+func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]string, error) {
+	return l.under(ctx, l.ownKey(prefix))
+}
+
+func (l *Layers) under(ctx context.Context, prefix string) (names []string, err error) {
 	for after := ""; ; {
 		objects, more, err := l.buckets[0].List(ctx, prefix, after)
 		for _, o := range objects {
 			names, after = append(names, strings.TrimPrefix(o.Key, prefix)), o.Key
 		}
-		if err != nil || !more || len(objects) == 0 {
+		if err != nil || !more {
 			return names, err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 )
 
 // revokedPrefix does not name the repository, so that a revocation holds for
@@ -20,14 +19,4 @@ func (l *Layers) Revoke(ctx context.Context, credential, by string) error {
 }
 
 // Revoked lists the credentials that Revoke was called for.
-func (l *Layers) Revoked(ctx context.Context) (credentials []string, err error) {
-	for after := ""; ; {
-		objects, more, err := l.buckets[0].List(ctx, revokedPrefix, after)
-		for _, o := range objects {
-			after, credentials = o.Key, append(credentials, strings.TrimPrefix(o.Key, revokedPrefix))
-		}
-		if err != nil || !more {
-			return credentials, err
-		}
-	}
-}
+func (l *Layers) Revoked(ctx context.Context) ([]string, error) { return l.under(ctx, revokedPrefix) }

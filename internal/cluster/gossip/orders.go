@@ -18,13 +18,13 @@ func (p *Peers) Order(url string, duty cluster.Duty) {
 }
 
 // Spread reports whether the order for a node would outlive this one: another
-// that is to stay has it too, or there is none.
+// that is to stay has it too. A node that is to stay does not wait for the silent.
 func (p *Peers) Spread(url string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	alone := true
+	alone, staying := true, p.orders[p.opts.Self.URL].Duty == cluster.InService
 	for other, peer := range p.peers {
-		if p.orders[other].Duty != cluster.InService {
+		if p.orders[other].Duty != cluster.InService || staying && !peer.node.Live {
 			continue
 		}
 		if alone = false; peer.orders[url] == p.orders[url] {

@@ -13,8 +13,8 @@ import (
 const spreadPatience = 2 * time.Second
 
 // SetDuty orders a node in or out of service, and returns the shards that still
-// have a replica on it. A node drains before it counts as removed, so the caller
-// repeats the call until there are none.
+// have a replica on it. The order never depends on those, because this node's
+// view may be stale, and its order would outrank one from a better view.
 func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error) {
 	view, old := e.peers.View(), e.peers.Duty(url)
 	if _, known := view.Nodes[url]; !known && old == cluster.InService {
@@ -25,10 +25,6 @@ func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]
 			return nil, err
 		}
 	}
-	shards := view.ShardsOn(url)
-	if duty == cluster.Removed && len(shards) > 0 {
-		duty = cluster.Draining
-	}
 	e.peers.Order(url, duty)
 	// This may be the very node that the caller is about to turn off.
 	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
@@ -38,5 +34,5 @@ func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]
 			return nil, errors.New("no other node has heard the order yet")
 		}
 	}
-	return shards, nil
+	return view.ShardsOn(url), nil
 }

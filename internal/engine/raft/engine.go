@@ -229,7 +229,10 @@ func (e *Engine) Leader(id ids.Shard) string { return e.peers.Leader(id) }
 
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string {
-	return slices.DeleteFunc(e.peers.URLs(), func(url string) bool { return e.peers.Duty(url) == cluster.Removed })
+	lists := cluster.View{Members: e.peers.Members()}
+	return slices.DeleteFunc(e.peers.URLs(), func(url string) bool {
+		return e.peers.Duty(url) == cluster.Removed && len(lists.ShardsOn(url)) == 0
+	})
 }
 
 // View returns what this node knows of all replicas.
