@@ -1,11 +1,15 @@
 package test
 
 import (
+	"errors"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -55,6 +59,12 @@ func (w *world) restoreFrom(id string) {
 	for _, node := range nodes {
 		node.Kill()
 		w.check(os.RemoveAll(node.Dir))
+	}
+	if databases := w.cluster.Databases(); len(databases) > 0 {
+		db, err := pgx.Connect(w.ctx, w.cluster.DatabaseURL(databases[0]))
+		w.check(err)
+		_, err = db.Exec(w.ctx, "DROP SCHEMA tidemark CASCADE")
+		w.check(errors.Join(err, db.Close(w.ctx)))
 	}
 	w.cli(0, "backup", "restore", id, "--config", nodes[0].Config, "--yes")
 	for _, node := range nodes {
@@ -127,7 +137,15 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	s.restoreFrom(backupID)
 
 	// Before fsck it grants nothing, and cannot be made to delete.
-	s.wantText(s.cli(7, "pin", s.early.Id, "--timeout", "1s"), "not settled")
+	once := api.NewRepositoryServiceClient(http.DefaultClient, s.cluster.Nodes()[0].URL)
+	eventually(t, "a pin is told why it must wait", func() bool {
+		holder := s.register(t.Name(), "first").ID()
+		_, err := once.Pin(s.ctx, &api.PinRequest{Token: token(), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: s.early.Id}})
+		if err == nil {
+			t.Fatal("it was granted")
+		}
+		return strings.Contains(err.Error(), "not settled")
+	})
 	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "not settled")
 	s.cli(0, "fsck")
 	s.wantText(s.cli(2, "gc", "resume"), "--restored")
@@ -169,6 +187,18 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	s.cli(0, "snapshot", "delete", "unstamped:name", s.early.Id, s.late.Id, "--yes")
 	s.check(s.sdk.Fence(s.ctx, s.host.ID(), "done"))
 	s.waitUntilEmpty()
+}
+
+func TestRestoreOnPostgres(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Engine: config.EnginePostgres}))
+	kept := w.publishOnEveryShard()
+	w.restoreFrom(w.cli(0, "backup", "take"))
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	for _, s := range kept {
+		w.restore(s)
+	}
 }
 
 func TestScheduledBackupsAndASecondRestore(t *testing.T) {

@@ -34,5 +34,5 @@ func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]
 			return nil, errors.New("no other node has heard the order yet")
 		}
 	}
-	return view.ShardsOn(url), nil
+	return e.peers.View().ShardsOn(url), nil // with the lists of the node that has heard
 }
