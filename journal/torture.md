@@ -76,3 +76,22 @@ The trunk's first unit tests failed on these, which are all fixed:
 - A dead trunk was not noticed if its callers gave up between two ticks.
 
 By reading: an error that quoted a large request ended the trunk for all its calls, and trunks outlived the node's server. The same review found that a pin's chain, read outside the order, came back empty and without an error if its head had become a stray meanwhile.
+
+## The second review
+
+By the auditor ([docs/audit.md](../docs/audit.md)), who wrote neither these tests nor the changes, on 503ccc3.
+
+| Change | Verdict |
+|---|---|
+| The proxy makes mishaps befall a trunk's frames (a2e0e13) | **Stricter.** `TestCallsSuffer` has the same assertions, now on both ways, and a late call's reply still passes through cuts. With counters added, a 30 s run (seed 5) carried 5,821 calls on trunks, of all eight methods; it lost 550 frames, and 164 late or repeated calls were answered by a node. |
+| A third of the workload's attempts use a trunk (a2e0e13) | **As strict.** That client sends each call once, a garbled reply counts as no answer, and the checker did not change. But it falls back to plain calls in silence, and no torture run requires that a trunk was used. |
+| The additions to the SDK's and the placement tests (fae5e80) | **Stricter**, by reading. They only add assertions. |
+| Torture on PostgreSQL (0ca6e2f) | **As strict** for Raft, by reading: its deck of faults is the same. |
+| `RequestsOnTheirWay` keeps its own copy of the late request's body | **As strict.** No assertion changed, and the late request must still get a 200. With `journalsOnlyGrants` planted it failed 3 times of 3, and without it passed 3 of 3. |
+| `LeaderDiesWhileFencing` | The version before its author's fix was never committed, so only the result can be judged. **It is sound:** with `fenceNotResumed` planted it failed 3 times of 3, and without it passed 3 of 3, with 7, 58 and 57 fences left unfinished. It would also pass if none were left, and only one bystander's holds are checked, not those of holders whose fence was lost. |
+
+## Found by the first whole run of `.ci/run`
+
+`TestAnOldDiskDoesNotElectItself` failed at 503ccc3, on a busy disk. It raises `replicas` from 1 to 3 on one node, and then restarts that node. I first guessed that the restart had outlasted `replace_after`, but that is two minutes. The wanted number of replicas was the highest on any *live* node, so it fell back to 1, and the leader began to remove voters within a second. Any rolling raise could do that to a real cluster.
+
+A silent node's last setting now counts until it is replaced. The test is unchanged. With 5 s added to its restart, it failed without the fix (three voters became one) and passed with it. `TestASilentNodeStillWantsItsReplicas` keeps the case. A leader that has itself restarted, and never heard the silent node, still does not know its setting.

@@ -226,6 +226,10 @@ func (a *audit) deepen() {
 			if l.push(nil); before != "" {
 				a.remove(before)
 			}
+			var now struct{ Chain []withID }
+			if a.must("GetSnapshot", fields{"snapshot": l.snapshot}, &now); len(now.Chain) == 60 {
+				a.note(event{Op: "full chain"})
+			}
 		}
 		a.restore(nil, l.snapshot, l.files.sum())
 	})
