@@ -55,7 +55,7 @@ func settle(ctx context.Context, cmd *cobra.Command, r *remote) error {
 	}
 	shards, err := backup.Settle(ctx, r.Raw())
 	if err != nil {
-		return fmt.Errorf("settling the restored catalog: %w", err)
+		return fmt.Errorf("settling the catalog, in case it was restored: %w", err)
 	}
 	for shard, s := range shards {
 		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names of the backup\n",
