@@ -35,6 +35,7 @@ const patience = 3 * time.Minute
 type audit struct {
 	recorder
 	retries atomic.Int64
+	storms  time.Duration // how long faults go on
 
 	ctx         context.Context // ends with the patience
 	working     context.Context // ends once the users have
@@ -48,7 +49,7 @@ type audit struct {
 }
 
 func TestAudit(t *testing.T) {
-	a := start(t)
+	a := start(t, *engine, *duration)
 	var rest context.CancelFunc
 	a.working, rest = context.WithCancel(a.ctx)
 	a.raceForNames()
@@ -66,6 +67,11 @@ func TestAudit(t *testing.T) {
 	a.clearUp()
 	rest()
 	a.background.Wait()
+	a.judge(t, "fault", "set", "replay", "pin", "delete", "prune", "recovered", "leftovers", "agent", "zombie", "push", "restore", "lazy")
+}
+
+// judge applies the rules. A run that lacks some of the work proves too little.
+func (a *audit) judge(t *testing.T, work ...string) {
 	a.mu.Lock() // the agent may still be called
 	r := slices.Clone(a.events)
 	a.mu.Unlock()
@@ -76,16 +82,21 @@ func TestAudit(t *testing.T) {
 			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(3, len(broken))])
 		}
 	}
-	if requireWork(t, r); t.Failed() {
+	for _, op := range work {
+		if len(r.of(op)) == 0 {
+			t.Errorf("the run had no %s", op)
+		}
+	}
+	if t.Failed() {
 		a.keep(t, r)
 	}
 }
 
-func start(t *testing.T) *audit {
-	a := &audit{binary: localtest.Binary(t), dir: t.TempDir()}
+func start(t *testing.T, engine string, storms time.Duration) *audit {
+	a := &audit{storms: storms, binary: localtest.Binary(t), dir: t.TempDir()}
 	agent := httptest.NewServer(http.HandlerFunc(a.fenceAgent))
 	t.Cleanup(agent.Close)
-	a.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: *engine, Configure: func(_ int, c *config.Node) {
+	a.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: engine, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.MarkRest, c.Collector.ReconcileRest = 2*time.Second, 2*time.Second
 		c.Hosts = config.Hosts{SuspectAfter: silence, FenceAgent: config.FenceAgent{
@@ -94,7 +105,7 @@ func start(t *testing.T) *audit {
 	}})
 	a.nodes, a.began = a.cluster.File().URLs(), time.Now()
 	var cancel context.CancelFunc
-	a.ctx, cancel = context.WithTimeout(t.Context(), *duration+patience)
+	a.ctx, cancel = context.WithTimeout(t.Context(), storms+patience)
 	t.Cleanup(cancel)
 	connect := func(network *http.Client) *client.Client {
 		sdk, err := client.New(client.Config{Nodes: a.nodes, NodeHTTP: network})
@@ -108,7 +119,7 @@ func start(t *testing.T) *audit {
 	return a
 }
 
-func (a *audit) stormy() bool { return time.Since(a.began) < *duration }
+func (a *audit) stormy() bool { return time.Since(a.began) < a.storms }
 
 // repeat starts a user, who works at least once, and until the faults end.
 func (a *audit) repeat(rest time.Duration, work func()) {
@@ -159,9 +170,7 @@ func (a *audit) clearUp() {
 			a.point(n.Name, "")
 		}
 	}
-	e := a.begin(event{Op: "call", Name: "fsck"})
-	_, e.Err = a.command(nil, "fsck")
-	a.end(e)
+	a.mustRun("fsck")
 	for _, namespace := range []string{"", "files", "pruned", "other"} {
 		for some := range slices.Chunk(list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": namespace}), 100) {
 			a.users.Go(func() {

@@ -197,3 +197,9 @@ func (a *audit) command(signal os.Signal, args ...string) (out, failure string) 
 	}
 	return strings.TrimSpace(stdout.String()), failure
 }
+
+func (a *audit) mustRun(args ...string) {
+	e := a.begin(event{Op: "call", Name: strings.Join(args, " ")})
+	_, e.Err = a.command(nil, args...)
+	a.end(e)
+}

@@ -28,6 +28,7 @@ var rules = []struct {
 	{"files come back whole", filesComeBackWhole},
 	{"squash replaces", asWanted("squash")},
 	{"lazy reads are right", lazyReadsAreRight},
+	{"a restored catalog keeps what was before", restoreKeeps},
 	{"nothing else fails", nothingElseFails},
 }
 

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -66,6 +65,12 @@ var lies = map[string]map[string]record{
 		"other bytes":           inTurn(event{Op: "lazy", Want: "a", Got: "b"}),
 		"released and unfenced": inTurn(event{Op: "lazy", Holder: "h", Err: "released"}),
 	},
+	"a restored catalog keeps what was before": {
+		"a lost snapshot": inTurn(event{Op: "push", Snapshot: "s"}, event{Op: "restored"}),
+		"a lost name":     inTurn(event{Op: "named", Name: "x:1", Snapshot: "s"}, event{Op: "restored"}),
+		"a lost hold":     inTurn(event{Op: "pinned", Name: "a"}, event{Op: "restored"}),
+		"a dangling name": inTurn(event{Op: "restored"}, event{Op: "listed name", Name: "x:1", Snapshot: "s"}),
+	},
 	"nothing else fails": {
 		"a pin meets a deletion": inTurn(event{Op: "pin", Err: "snapshot_deleted"}),
 		"a push gives up":        inTurn(event{Op: "push", Err: "exit status 7"}),
@@ -81,15 +86,6 @@ func TestEveryRuleCanFail(t *testing.T) {
 			if len(rule.check(lie)) == 0 {
 				t.Errorf("%q misses %s", rule.name, name)
 			}
-		}
-	}
-}
-
-// requireWork fails a run that would pass because it did too little.
-func requireWork(t *testing.T, r record) {
-	for _, op := range []string{"fault", "set", "replay", "pin", "delete", "prune", "recovered", "leftovers", "agent", "zombie", "push", "restore", "lazy"} {
-		if !slices.ContainsFunc(r, func(e event) bool { return e.Op == op }) {
-			t.Errorf("the run had no %s", op)
 		}
 	}
 }
