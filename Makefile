@@ -112,8 +112,8 @@ audit: ## Break a cluster under users of names, hosts and files, and check their
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
 
-renewal: ## Grow from three nodes to five and back three times, with rolling restarts, in storms of faults
-	go test -tags hardship -count=1 -timeout 30m -v -run RenewalsInStorms ./internal/torture
+renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
+	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./internal/torture ./test
 
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture

@@ -1,3 +1,5 @@
+//go:build hardship
+
 package test
 
 import (
