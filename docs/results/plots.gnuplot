@@ -1,0 +1,28 @@
+set terminal svg size 760,320 font "sans,12" background "white"
+set grid
+set key top left
+
+set output "rates.svg"
+set xlabel "references a second"
+set ylabel "p99 of the slower grant, ms"
+set logscale y
+set yrange [10:1000]
+plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title (3*2**i)." machines", \
+     50 with lines dashtype 2 linecolor "black" title "the limit"
+
+set output "200-million.svg"
+set xlabel "minutes: a node is killed at 8.4, one frozen at 19.4, one cut off at 23.1"
+set ylabel "pins in each second, ms"
+set yrange [1:10000]
+plot "200-million.tsv" using ($1/60):4 with lines title "p99", "" using ($1/60):3 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
+set output "machines.svg"
+unset logscale y
+set xlabel "catalog machines, 4 cores each"
+set ylabel "references a second"
+set xrange [0:13]
+set yrange [0:42000]
+plot "machines.tsv" using 1:2 with linespoints title "highest fixed rate held", \
+     "" using 1:3 with linespoints title "search, one generator", \
+     10000*x/3 with lines dashtype 2 linecolor "black" title "in proportion"
