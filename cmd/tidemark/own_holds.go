@@ -37,6 +37,9 @@ func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A command with no time limit must still say when it cannot reach the cluster.
+	reach, cancel := context.WithTimeout(ctx, max(r.timeout, briefly))
+	defer cancel()
 	host := r.Host(cmp.Or(r.holder, os.Getenv("TIDEMARK_HOLDER")))
 	if host.ID() == "" {
 		// Without a boot ID all boots share a holder, which the journals can bear.
@@ -45,11 +48,11 @@ func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
 		if r.credential != nil && r.credential.Role == certs.Host {
 			name = r.credential.Name
 		}
-		if host, err = r.Register(ctx, name+"/cli", cmp.Or(strings.TrimSpace(string(boot)), "unknown")); err != nil {
+		if host, err = r.Register(reach, name+"/cli", cmp.Or(strings.TrimSpace(string(boot)), "unknown")); err != nil {
 			return nil, err
 		}
 	}
-	dir, err := r.journalDir(ctx, machine)
+	dir, err := r.journalDir(reach, machine)
 	if err != nil {
 		return nil, err
 	}
