@@ -7,7 +7,7 @@ set xlabel "references a second"
 set ylabel "p99 of the slower grant, ms"
 set logscale y
 set yrange [10:1000]
-plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title (3*2**i)." machines", \
+plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title word("3 6 12", i+1)." machines", \
      50 with lines dashtype 2 linecolor "black" title "the limit"
 
 set output "200-million.svg"
