@@ -25,7 +25,7 @@ tail in the last two rows was on the network ([trunk.md](trunk.md)).
 
 **What it costs.** Reads look at up to four more files' filters. Without compression and with
 copies of ancestors, rows take 150 B a layer at 200 million. Compaction's share grows with a shard's
-depth, so these short runs flatter it; the 75-minute run in `docs/benchmarks.md` is the check.
+depth, so these short runs flatter it; the hour-long run in `docs/benchmarks.md` showed no drift.
 
 ## Reads in the order
 
@@ -47,3 +47,14 @@ At 25,000 a second the profile is flat: point reads 20% (13% of all samples are 
 list, for reads and writes), applying 12%, the collector 7%, presigning 5%, the HEAD before sealing 4.5%,
 log syncs 4%. The largest idea left is to keep rows that live for seconds (holds, queues) out of the LSM
 tree altogether, so that a put and its delete cancel in memory.
+
+On twelve machines it is one hot shard: a pin must commit where its layer is, so the top template's pins,
+and their releases, all pass through one arbiter. Pinning through the links that other shards already have to
+that template would spread them.
+
+## Memory is not what the setting says
+
+With `cache_mib = 1024`, a node sat at 2.9 GB: 1.1 GB of Go heap, which I had allowed so as to collect less
+often, and 1.7 GB outside it for a 1 GB cache, probably the C allocator's waste. I had read "stable for half an
+hour" as "bounded". A burst of calls added 0.7 GB, and a 3.6 GB limit killed nine of eleven nodes, each death
+loading the rest. Allow a node four times its cache, and 4 GiB at least.

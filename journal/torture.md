@@ -95,3 +95,21 @@ By the auditor ([docs/audit.md](../docs/audit.md)), who wrote neither these test
 `TestAnOldDiskDoesNotElectItself` failed at 503ccc3, on a busy disk. It raises `replicas` from 1 to 3 on one node, and then restarts that node. I first guessed that the restart had outlasted `replace_after`, but that is two minutes. The wanted number of replicas was the highest on any *live* node, so it fell back to 1, and the leader began to remove voters within a second. Any rolling raise could do that to a real cluster.
 
 A silent node's last setting now counts until it is replaced. The test is unchanged. With 5 s added to its restart, it failed without the fix (three voters became one) and passed with it. `TestASilentNodeStillWantsItsReplicas` keeps the case. A leader that has itself restarted, and never heard the silent node, still does not know its setting.
+
+## The long rounds
+
+Each seed ran for ten minutes on an 8-core machine of its own.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 65b74a0 | 1–6 | Seed 4 kept a lost voter for ever, as seed 14 had; fixed. The others were clean, under a test that was later found too weak. |
+| 4d65c0f | 1–6 | Seed 3 hit the port clash above; fixed. The others were clean. |
+| 9c19124, after the work on speed | 1–7 | Clean: 1,179 faults, 4.2 million acknowledged calls. |
+| d8288f5 | 1–8 | Clean: 1,338 faults, 4.8 million. |
+
+The run on separate machines was made at 65b74a0 and d8288f5, with the same 25 faults, and was clean both times.
+In the first, the audit crawled while it waited on the destroyed machine, and I put an empty machine at
+that address, after the faults had ended, so that it could finish.
+
+None of these found the two bugs in `docs/replication.md`. A benchmark did, by accident, because its shards
+took minutes to rebuild and torture's take milliseconds. Torture needs a shape with big shards.
