@@ -102,6 +102,7 @@ func (r Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "%.0f/s for %.0f s: %s\n", r.Rate, r.Seconds, sentence(r.Verdict))
 	fmt.Fprintf(w, "  references  %.0f/s; %d misses and %d violations in %d requests\n", r.References, r.Misses, r.Violations, r.Requests)
 	fmt.Fprintf(w, "  pin         p50 %.1f ms, p99 %.1f ms, and %.1f ms in the worst 10 s\n", r.PinP50, r.PinP99, r.PinP99Worst)
+	fmt.Fprintf(w, "  slowest pin %.0f ms, by shard\n", r.PinMaxes)
 	fmt.Fprintf(w, "  add         p50 %.1f ms, p99 %.1f ms, and %.1f ms in the worst 10 s\n", r.AddP50, r.AddP99, r.AddP99Worst)
 	fmt.Fprintf(w, "  publish     p50 %.1f ms, p99 %.1f ms\n", r.PublishP50, r.PublishP99)
 	fmt.Fprintf(w, "  reclaim     p50 %.1f s, p99 %.1f s; %d of %d never went\n", r.ReclaimP50, r.ReclaimP99, r.NeverReclaimed, r.ReclaimSamples)

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -82,5 +83,16 @@ func TestOnlyAStepThatCannotPassIsHopeless(t *testing.T) {
 		if got := l.Hopeless(1000, judged); got != want {
 			t.Errorf("with %d slow pins of 50,000 arrivals: %v", slow, got)
 		}
+	}
+}
+
+func TestAStallShowsOnItsOwnShard(t *testing.T) {
+	l, other := Timeline{}, Timeline{}
+	l.At(20).Pinned(0, 3*time.Millisecond)
+	l.At(21).Pinned(1, 4*time.Millisecond)
+	other.At(20).Pinned(1, time.Second)
+	l.Merge(other)
+	if got := fmt.Sprint(l.Judge(1000, judged, true).PinMaxes, l.Point(21).PinMaxes); got != "[3 1000] [0 4]" {
+		t.Errorf("got %s", got)
 	}
 }

@@ -1,5 +1,7 @@
 package score
 
+import "time"
+
 // A Counter names one of a Tally's counts.
 type Counter int
 
@@ -51,6 +53,24 @@ const (
 type Tally struct {
 	Counts [counters]int64
 	Times  [timers]Histogram
+	// Slowest has each shard's slowest pin, which is how long the shard stalled.
+	// An add may be forwarded, and so says less about any one shard.
+	Slowest []time.Duration `json:",omitempty"`
+}
+
+// Pinned notes how long a pin on a shard took.
+func (t *Tally) Pinned(shard int, took time.Duration) {
+	for len(t.Slowest) <= shard {
+		t.Slowest = append(t.Slowest, 0)
+	}
+	t.Slowest[shard] = max(t.Slowest[shard], took)
+}
+
+func (t *Tally) slowestMillis() (millis []float64) {
+	for _, took := range t.Slowest {
+		millis = append(millis, round(took.Seconds()*1e3))
+	}
+	return millis
 }
 
 // Merge adds another tally.
@@ -60,6 +80,9 @@ func (t *Tally) Merge(other *Tally) {
 	}
 	for i, h := range other.Times {
 		t.Times[i].Merge(h)
+	}
+	for shard, took := range other.Slowest {
+		t.Pinned(shard, took)
 	}
 }
 

@@ -34,6 +34,7 @@ type Verdict struct {
 	PinP999     float64   `json:"pin_p999_ms"`
 	PinP99Worst float64   `json:"pin_p99_worst_10s_ms"`
 	PinP99s     []float64 `json:"pin_p99_by_10s_ms"`
+	PinMaxes    []float64 `json:"pin_max_by_shard_ms"`
 	AddP50      float64   `json:"add_p50_ms"`
 	AddP99      float64   `json:"add_p99_ms"`
 	AddP99Worst float64   `json:"add_p99_worst_10s_ms"`
@@ -94,7 +95,8 @@ func (l Timeline) measure(rate float64, s Span) Verdict {
 		References: round(float64(n[References]) / s.Seconds()), Served: ratio(n[References], n[Offered]),
 
 		PinP50: times[Pin].Millis(0.5), PinP99: times[Pin].Millis(0.99), PinP999: times[Pin].Millis(0.999),
-		AddP50: times[Add].Millis(0.5), AddP99: times[Add].Millis(0.99),
+		PinMaxes: t.slowestMillis(),
+		AddP50:   times[Add].Millis(0.5), AddP99: times[Add].Millis(0.99),
 		PublishP50: times[Publish].Millis(0.5), PublishP99: times[Publish].Millis(0.99),
 		LateP99: times[Lateness].Millis(0.99),
 
@@ -162,6 +164,8 @@ type Point struct {
 	PublishP99 float64 `json:"publish_p99_ms"`
 	ReclaimP99 float64 `json:"reclaim_p99_s"`
 	LateP99    float64 `json:"generator_late_p99_ms"`
+
+	PinMaxes []float64 `json:"pin_max_by_shard_ms"`
 }
 
 // Point returns one second.
@@ -172,6 +176,7 @@ func (l Timeline) Point(second int) Point {
 		t.Times[Pin].Millis(0.5), t.Times[Pin].Millis(0.99), t.Times[Pin].Millis(1),
 		t.Times[Add].Millis(0.99), t.Times[Publish].Millis(0.99),
 		round(t.Times[Reclaim].Quantile(0.99).Seconds()), t.Times[Lateness].Millis(0.99),
+		t.slowestMillis(),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/bench/score"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // maxNotes bounds the misses, and the violations, that a worker describes.
@@ -45,6 +46,12 @@ func (l *log) time(at time.Time, timer score.Timer, d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.tally(at).Times[timer].Record(d)
+}
+
+func (l *log) pinned(at time.Time, shard ids.Shard, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tally(at).Pinned(int(shard), took)
 }
 
 // trouble counts a miss or a violation, and describes the first few.

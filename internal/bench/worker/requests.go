@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/bench/forest"
 	"github.com/tidemark/tidemark/internal/bench/score"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 type sharedProgress struct{ value atomic.Int32 }
@@ -46,6 +47,9 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 	host := w.hosts[rand.IntN(len(w.hosts))]
 	w.log.count(intended, score.Requests)
 	hold, err := host.Pin(ctx, s.id)
+	if shard, ok := ids.ShardOf(s.id); ok {
+		w.log.pinned(intended, shard, time.Since(intended))
+	}
 	if errors.Is(err, api.SnapshotDeleted) && w.snapshots.deletion(s) != unsent {
 		w.log.time(intended, score.Pin, time.Since(intended))
 		w.log.count(intended, score.Raced)
