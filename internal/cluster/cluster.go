@@ -174,14 +174,15 @@ func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 }
 
 // wantedReplicas also counts the last word of a node that may be back soon. In
-// a rolling raise, its restart would otherwise make every shard shed voters.
-func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int) {
+// a rolling raise, its restart would otherwise make every shard shed voters. It
+// is unsure if such a node has been silent ever since this one started.
+func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int, unsure bool) {
 	for _, node := range v.Nodes {
 		if node.Silent < replaceAfter {
-			replicas = max(replicas, node.Replicas)
+			replicas, unsure = max(replicas, node.Replicas), unsure || node.Replicas == 0
 		}
 	}
-	return replicas
+	return replicas, unsure
 }
 
 // Wanted returns the highest numbers of shards and replicas that any node is

@@ -185,6 +185,49 @@ func TestASilentNodeStillWantsItsReplicas(t *testing.T) {
 	}
 }
 
+// The same, but the leader has restarted too, and has never heard the new setting.
+func TestAnUnheardNodeMayWantMoreReplicas(t *testing.T) {
+	for _, test := range []struct {
+		voters string
+		silent time.Duration
+		want   int
+	}{{"a b c", time.Second, 0}, {"a b c", time.Minute, 1}, {"a b c d", time.Second, 1}} {
+		v := shardOn(test.voters, map[string]Replica{"a": {State: Running, Ready: true}, "b": {State: Running, Ready: true}})
+		v.Nodes["a"] = Node{Live: true, Report: Report{Replicas: 1, Hosted: v.Nodes["a"].Hosted}}
+		v.Nodes["b"] = Node{Live: true, Report: Report{Replicas: 1, Hosted: v.Nodes["b"].Hosted}}
+		v.Nodes["c"] = Node{Silent: test.silent}
+		if changes := v.Changes(time.Minute); len(changes) != test.want {
+			t.Errorf("%+v leads to %v", test, changes)
+		}
+	}
+}
+
+func TestALearnerNeedsAnEntryFromThisLeader(t *testing.T) {
+	for logTerm, want := range map[uint64]int{6: 0, 7: 1} {
+		v := shardOn("a", map[string]Replica{
+			"a": {State: Running, Ready: true, Leads: true, Term: 7},
+			"b": {ID: 101, State: Running, Ready: true, Version: 1, Term: 7, Log: Position{logTerm, 50}},
+		})
+		v.Nodes["a"] = Node{Live: true, Report: Report{Replicas: 3, Hosted: v.Nodes["a"].Hosted}}
+		v.Members[0] = Members{Version: 1, Voters: v.Members[0].Voters, Learners: map[uint64]string{101: "b"}}
+		if changes := v.Changes(time.Minute); len(changes) != want {
+			t.Errorf("a log of term %d leads to %v", logTerm, changes)
+		}
+	}
+}
+
+func TestNoLeaderMovesForBalanceDuringARebuild(t *testing.T) {
+	for ready, want := range map[bool]string{false: "a", true: "b"} {
+		v := shardOn("a b c", map[string]Replica{
+			"a": {State: Running, Ready: true, Leads: true, Term: 1}, "b": {State: Running, Ready: true}, "c": {State: Running, Ready: ready},
+		})
+		v.Members[1], v.Nodes["a"].Hosted[1] = Charter([]string{"a"}), Replica{ID: 1, Ready: true, Leads: true, Term: 1}
+		if got := v.Leaders()[0]; got != want {
+			t.Errorf("with c ready: %v, %s is to lead", ready, got)
+		}
+	}
+}
+
 func TestPlacement(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, size := range [][3]int{{1, 4, 1}, {3, 1, 3}, {3, 16, 3}, {3, 4, 5}, {5, 4, 3}, {5, 12, 5}, {7, 9, 5}, {12, 12, 3}, {12, 48, 3}, {13, 48, 5}} {

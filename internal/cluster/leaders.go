@@ -19,6 +19,8 @@ func (v View) Leaders() map[ids.Shard]string {
 		s.fit[shard] = v.fitToLead(shard)
 		if !v.willing(url) && len(s.fit[shard]) > 0 {
 			url = s.fit[shard][0]
+		} else if v.catchingUp(shard) {
+			s.fit[shard] = nil
 		}
 		s.shards = append(s.shards, shard)
 		s.leader[shard] = url
@@ -28,6 +30,17 @@ func (v View) Leaders() map[ids.Shard]string {
 		// Each round lowers the sum of the squared loads, so this ends.
 	}
 	return s.leader
+}
+
+// catchingUp reports whether a replica may be in a rebuild, which another leader
+// would have to begin again.
+func (v View) catchingUp(shard ids.Shard) bool {
+	for url, node := range v.Nodes {
+		if r := node.Hosted[shard]; node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID {
+			return true
+		}
+	}
+	return false
 }
 
 func (v View) fitToLead(shard ids.Shard) (urls []string) {

@@ -106,8 +106,8 @@ func (v View) NextCharter() (ids.Shard, Members, bool) {
 // plans for all shards and carries out its own part, so that they do not all
 // pick the same spare node.
 func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
-	replicas := v.wantedReplicas(replaceAfter)
-	p := planner{View: v, load: v.loads(), replicas: replicas, replaceAfter: replaceAfter}
+	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter}
+	p.replicas, p.unsure = v.wantedReplicas(replaceAfter)
 	changes, calm := map[ids.Shard]Change{}, true
 	for _, shard := range sortedKeys(v.Members) {
 		if change, ok := p.repair(shard); ok {
@@ -126,6 +126,7 @@ type planner struct {
 	View
 	load         loads
 	replicas     int
+	unsure       bool // a node that has not been heard may want more
 	replaceAfter time.Duration
 }
 
@@ -178,14 +179,18 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 func (p planner) repair(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
 	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), p.gone)
+	// An odd number of voters may be what that node asked for; an even one cannot.
+	tooMany := len(members.Voters) > p.replicas && (!p.unsure || len(members.Voters)%2 == 0)
 	// A lost voter only raises the majority, so it goes as soon as three others
 	// are left, even with no spare to take its place.
-	if len(members.Voters) > p.replicas || len(working) >= fewestVoters && len(working) < len(members.Voters) {
+	if tooMany || len(working) >= fewestVoters && len(working) < len(members.Voters) {
 		return p.shrink(shard)
 	}
+	_, term := p.Leader(shard)
 	for _, id := range sortedKeys(members.Learners) {
 		url := members.Learners[id]
-		if r := p.replica(shard, id, url); r.Ready && r.Version == members.Version && !p.leaving(url) {
+		// It may have kept up with an earlier leader, and need a rebuild from this one.
+		if r := p.replica(shard, id, url); r.Ready && r.Log.Term >= term && r.Version == members.Version && !p.leaving(url) {
 			return Change{Promote, id, url}, true
 		} else if p.gone(url) || !p.willing(url) {
 			return Change{Remove, id, url}, true

@@ -84,6 +84,9 @@ type Testing struct {
 	ClockFile string `toml:"clock_file,omitempty"`
 	// FullMarkOnly turns the incremental mark off.
 	FullMarkOnly bool `toml:"full_mark_only,omitempty"`
+	// RebuildKiB makes a small shard behave like a large one: its log is short,
+	// and a node sends only this many KiB of rebuilds a second.
+	RebuildKiB int `toml:"rebuild_kib,omitzero"`
 }
 
 // Default returns the settings that a file need not state.

@@ -56,6 +56,8 @@ type Options struct {
 	Engine                string
 	Nodes, Shards, Stores int
 	FullMarkOnly          bool
+	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
+	RebuildKiB int
 }
 
 // Defaults returns the options of an ordinary run, without a seed or a directory.
@@ -146,7 +148,7 @@ func (r *run) start(ctx context.Context) (err error) {
 func (r *run) configure(_ int, c *config.Node) {
 	c.Replicas, c.ReplaceAfter, c.CacheMiB = r.Replicas, 10*time.Second, 64
 	c.Collector.TokenWindow, c.Collector.MarkRest, c.Collector.ReconcileRest = r.TokenWindow, 2*time.Second, 5*time.Second
-	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly}
+	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly, RebuildKiB: r.RebuildKiB}
 }
 
 func (r *run) front(name, address string) (string, error) {

@@ -83,7 +83,13 @@ type Engine struct {
 var _ engine.Engine = (*Engine)(nil)
 
 // Open locks the directory and sees what is in it. Run does the rest.
-func Open(opts Options) (*Engine, error) { return open(opts, defaults) }
+func Open(opts Options) (*Engine, error) {
+	tuning := defaults
+	if kib := opts.Config.Testing.RebuildKiB; kib > 0 {
+		tuning.rebuildRate, tuning.checkpointEntries = rate.Limit(kib<<10), 300
+	}
+	return open(opts, tuning)
+}
 
 func open(opts Options, tuning tuning) (*Engine, error) {
 	lock, err := lockDir(opts.Dir)
@@ -93,7 +99,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	e := &Engine{
 		opts: opts, tuning: tuning, lock: lock, keepers: map[ids.Shard]*keeper{},
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
-		rebuilds: rate.NewLimiter(tuning.rebuildRate, rebuildBurst),
+		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
 	e.peers, err = gossip.Open(gossip.Options{
 		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),

@@ -2,8 +2,6 @@ package raft
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -67,12 +65,7 @@ func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
 		time.Sleep(tick / 2) // lets the log be cut
 	}
 	n.start()
-	c.eventually(func() error {
-		if paths, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "rows.partial")); len(paths) == 0 {
-			return fs.ErrNotExist
-		}
-		return nil
-	})
+	n.awaitRebuild()
 	n.stop()
 	n.start()
 	// The others write all the while, and would cut the log under the rebuild.

@@ -47,7 +47,8 @@ type replica struct {
 
 	leader       atomic.Pointer[raftio.LeaderInfo]
 	leaderCommit atomic.Uint64
-	heardLeader  atomic.Bool // since run last looked
+	heardLeader  atomic.Bool  // since run last looked
+	installing   atomic.Int32 // rebuilds
 	ready        atomic.Bool
 	leading      atomic.Pointer[shard]
 	resign       atomic.Uint64 // a term in which it was asked to step down
@@ -191,7 +192,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 			heard = now
 		}
 		belowFloor := r.log.Status().Log.Before(r.log.Floor())
-		if belowFloor || now.Sub(heard) > readyAfter || r.rows.Applied()+readyLag < r.leaderCommit.Load() {
+		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) {
 			behind = now
 		}
 		if ready := now.Sub(behind) > readyAfter; r.ready.Swap(ready) != ready {
@@ -210,25 +211,41 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 	}
 }
 
+// lags also goes by the leader's report, because a replica that needs a rebuild
+// is sent no entries, and so hears of no commits. And rows that a rebuild
+// brought are of no use without the log to go with them.
+func (r *replica) lags(view cluster.View) bool {
+	leader, _ := view.Leader(r.k.shard)
+	committed := max(r.leaderCommit.Load(), view.Nodes[leader].Hosted[r.k.shard].Commit)
+	return r.installing.Load() > 0 || min(r.rows.Applied(), r.log.Status().Log.Index)+readyLag < committed
+}
+
+// leadsIn returns the term in which the replica leads, or 0. A leader whose disk
+// hangs hears of its successor only by gossip.
+func (r *replica) leadsIn() uint64 {
+	info := r.leader.Load()
+	if _, highest := r.k.e.peers.View().Leader(r.k.shard); info.LeaderID != r.id || info.Term < highest {
+		return 0
+	}
+	return info.Term
+}
+
 // follow calls lead for each term in which the replica leads.
 func (r *replica) follow(ctx context.Context, lead engine.Lead) {
 	var leads sync.WaitGroup
 	defer leads.Wait()
 	for ctx.Err() == nil {
 		changed := r.k.e.peers.Changed()
-		info, s := r.leader.Load(), r.leading.Load()
-		// A leader whose disk hangs hears of its successor only by gossip.
-		_, highest := r.k.e.peers.View().Leader(r.k.shard)
-		should := info.LeaderID == r.id && info.Term >= highest
-		if s != nil && (!should || s.term != info.Term || s.ctx.Err() != nil) {
+		term, s := r.leadsIn(), r.leading.Load()
+		if s != nil && (s.term != term || s.ctx.Err() != nil) {
 			s.end()
 			r.leading.Store(nil)
 			r.k.e.peers.Announce()
 			leads.Wait()
 			continue
 		}
-		if s == nil && should {
-			s = newShard(ctx, r, info.Term)
+		if s == nil && term != 0 {
+			s = newShard(ctx, r, term)
 			r.leading.Store(s)
 			leads.Go(func() {
 				lead(s.ctx, r.k.shard, s)

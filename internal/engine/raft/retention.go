@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	rebuildBurst = 1 << 20
 	// While a rebuild is sent, and for rebuildGrace after it, the log may grow to
 	// rebuildCheckpoints, so that the new replica can go on from its rows.
 	rebuildGrace       = time.Minute
@@ -63,7 +62,8 @@ func (r *replica) checkpoint() {
 	t.pending, _ = r.host.RequestSnapshot(r.k.group(), opts, time.Minute) // the next one makes up for it
 }
 
-// export sends the rows for a rebuild, no faster than the node's limit.
+// export sends the rows for a rebuild, no faster than the node's limit. It ends
+// with the term: the next leader sends its own, and the receiver takes one at a time.
 func (r *replica) export(ctx context.Context, send func(page []byte) error) error {
 	r.retention.sending.Add(1)
 	defer func() {
@@ -71,16 +71,30 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 		r.retention.lastSent.Store(&now)
 		r.retention.sending.Add(-1)
 	}()
+	term, limit := r.leadsIn(), r.k.e.rebuilds
 	return r.rows.Export(func(page []byte) error {
-		if err := r.k.e.rebuilds.WaitN(ctx, min(len(page), rebuildBurst)); err != nil {
-			return err
+		for owed := len(page); ; owed -= limit.Burst() {
+			if term == 0 || r.leadsIn() != term {
+				return errNotLeading
+			}
+			if err := limit.WaitN(ctx, min(owed, limit.Burst())); err != nil {
+				return err
+			}
+			if owed <= limit.Burst() {
+				return send(page)
+			}
+			// A page may take longer than the receiver waits in silence.
+			if err := send(nil); err != nil {
+				return err
+			}
 		}
-		return send(page)
 	})
 }
 
 // install takes the rows of a rebuild, while there is room for them.
 func (r *replica) install(next func() ([]byte, error)) error {
+	r.installing.Add(1)
+	defer r.installing.Add(-1)
 	return r.rows.Install(func() ([]byte, error) {
 		if r.k.e.room.Load() != ample {
 			return nil, ErrFull

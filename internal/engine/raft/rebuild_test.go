@@ -1,0 +1,113 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/cluster/gossip"
+)
+
+// At this rate the rows of fill take longer than any test waits.
+const crawl = 128 << 10
+
+func newCrawlingCluster(t *testing.T) *testCluster {
+	c := newCluster(t, 3, 1, 3)
+	c.shortLog()
+	c.tuning.rebuildRate = crawl
+	c.start(c.nodes...)
+	return c
+}
+
+// fill writes 12 MB, and leaves the log too short for whoever missed them.
+func (c *testCluster) fill() (leader *testNode) {
+	for i := range 30 {
+		leader = c.write(0, fmt.Sprint("k", i), noise(400<<10))
+		time.Sleep(tick / 2) // lets the log be cut
+	}
+	return leader
+}
+
+func (n *testNode) awaitRebuild() {
+	n.c.eventually(func() error {
+		if paths, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "rows.partial")); len(paths) == 0 {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+}
+
+func pace(limit rate.Limit, nodes ...*testNode) {
+	for _, n := range nodes {
+		n.engine.Load().rebuilds.SetLimit(limit)
+	}
+}
+
+func TestARebuildEndsWithItsSendersTerm(t *testing.T) {
+	t.Parallel()
+	c := newCrawlingCluster(t)
+	n := c.others(c.write(0, "first", "v"))[0]
+	n.awaitRow("first", "v")
+	n.stop()
+	c.fill()
+	n.start()
+	n.awaitRebuild()
+
+	old := c.write(0, "last", "v")
+	pace(rate.Inf, c.others(old)...)
+	c.eventually(func() error {
+		if c.write(0, "last", "v") != old {
+			return nil
+		}
+		_, err := old.engine.Load().running(0).vouch(old.hosted(0).Term)
+		return errors.Join(errors.New("the old leader still leads"), err)
+	})
+	n.awaitRow("last", "v")
+}
+
+// The learner has had one rebuild, and fell behind again before it was promoted.
+func TestALearnerThatIsBeingRebuiltGetsNoVote(t *testing.T) {
+	t.Parallel()
+	c := newCrawlingCluster(t)
+	c.settle(3)
+	leader := c.fill()
+	learner := c.addNode()
+	learner.start()
+	c.eventually(func() error {
+		_, err := leader.engine.Load().SetDuty(t.Context(), c.others(leader)[0].url, cluster.Draining)
+		return err
+	})
+	learner.awaitRebuild()
+	c.isolate(gossip.Path, learner)
+	pace(rate.Inf, c.nodes...)
+	c.write(0, "first", "v")
+	learner.awaitRow("first", "v")
+
+	c.isolate("/", learner)
+	pace(crawl, c.nodes...)
+	for _, n := range c.nodes {
+		if r := n.engine.Load().running(0); r != nil {
+			r.retention.lastSent.Store(nil) // as if rebuildGrace had passed
+		}
+	}
+	c.fill()
+	c.isolate("")
+	learner.awaitRebuild()
+	for range 3 * readyAfter / tick {
+		time.Sleep(tick)
+		if members := leader.engine.Load().peers.Members()[0]; len(members.Learners) == 0 {
+			t.Fatalf("the members are %+v, and the learner is %+v", members, learner.hosted(0))
+		}
+	}
+	if learner.hosted(0).Ready {
+		t.Error("the learner calls itself ready")
+	}
+	c.others(c.write(0, "last", "v"))[0].stop()
+	c.write(0, "last", "w")
+}
