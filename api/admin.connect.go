@@ -64,9 +64,8 @@ const (
 	// AdminServiceBackUpShardProcedure is the fully-qualified name of the AdminService's BackUpShard
 	// RPC.
 	AdminServiceBackUpShardProcedure = "/tidemark.v1.AdminService/BackUpShard"
-	// AdminServiceSettleShardProcedure is the fully-qualified name of the AdminService's SettleShard
-	// RPC.
-	AdminServiceSettleShardProcedure = "/tidemark.v1.AdminService/SettleShard"
+	// AdminServiceSettleProcedure is the fully-qualified name of the AdminService's Settle RPC.
+	AdminServiceSettleProcedure = "/tidemark.v1.AdminService/Settle"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
 	AdminServiceLoadFillerProcedure = "/tidemark.v1.AdminService/LoadFiller"
 )
@@ -84,7 +83,7 @@ type AdminServiceClient interface {
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
-	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
+	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -165,10 +164,10 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("BackUpShard")),
 			connect.WithClientOptions(opts...),
 		),
-		settleShard: connect.NewClient[SettleShardRequest, SettleShardResponse](
+		settle: connect.NewClient[SettleRequest, SettleResponse](
 			httpClient,
-			baseURL+AdminServiceSettleShardProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("SettleShard")),
+			baseURL+AdminServiceSettleProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Settle")),
 			connect.WithClientOptions(opts...),
 		),
 		loadFiller: connect.NewClient[LoadFillerRequest, LoadFillerResponse](
@@ -193,7 +192,7 @@ type adminServiceClient struct {
 	check           *connect.Client[CheckRequest, CheckResponse]
 	setNodeDuty     *connect.Client[SetNodeDutyRequest, SetNodeDutyResponse]
 	backUpShard     *connect.Client[BackUpShardRequest, BackUpShardResponse]
-	settleShard     *connect.Client[SettleShardRequest, SettleShardResponse]
+	settle          *connect.Client[SettleRequest, SettleResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
 }
 
@@ -296,9 +295,9 @@ func (c *adminServiceClient) BackUpShard(ctx context.Context, req *BackUpShardRe
 	return nil, err
 }
 
-// SettleShard calls tidemark.v1.AdminService.SettleShard.
-func (c *adminServiceClient) SettleShard(ctx context.Context, req *SettleShardRequest) (*SettleShardResponse, error) {
-	response, err := c.settleShard.CallUnary(ctx, connect.NewRequest(req))
+// Settle calls tidemark.v1.AdminService.Settle.
+func (c *adminServiceClient) Settle(ctx context.Context, req *SettleRequest) (*SettleResponse, error) {
+	response, err := c.settle.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -327,7 +326,7 @@ type AdminServiceHandler interface {
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
-	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
+	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -404,10 +403,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("BackUpShard")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceSettleShardHandler := connect.NewUnaryHandlerSimple(
-		AdminServiceSettleShardProcedure,
-		svc.SettleShard,
-		connect.WithSchema(adminServiceMethods.ByName("SettleShard")),
+	adminServiceSettleHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSettleProcedure,
+		svc.Settle,
+		connect.WithSchema(adminServiceMethods.ByName("Settle")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceLoadFillerHandler := connect.NewUnaryHandlerSimple(
@@ -440,8 +439,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetNodeDutyHandler.ServeHTTP(w, r)
 		case AdminServiceBackUpShardProcedure:
 			adminServiceBackUpShardHandler.ServeHTTP(w, r)
-		case AdminServiceSettleShardProcedure:
-			adminServiceSettleShardHandler.ServeHTTP(w, r)
+		case AdminServiceSettleProcedure:
+			adminServiceSettleHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
 			adminServiceLoadFillerHandler.ServeHTTP(w, r)
 		default:
@@ -497,8 +496,8 @@ func (UnimplementedAdminServiceHandler) BackUpShard(context.Context, *BackUpShar
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.BackUpShard is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.SettleShard is not implemented"))
+func (UnimplementedAdminServiceHandler) Settle(context.Context, *SettleRequest) (*SettleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.Settle is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error) {

@@ -1065,30 +1065,28 @@ func (x *BackUpShardResponse) GetBytes() int64 {
 	return 0
 }
 
-// A step in making a restored catalog agree with itself and the bucket. Leave it to
-// `tidemark fsck`: finishing too soon can let a layer be deleted early.
-type SettleShardRequest struct {
+// Makes the shards of a restored catalog agree with each other and with the bucket, and then lets
+// them grant. It can be cut short and repeated.
+type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	FinishAt      *int64                 `protobuf:"varint,2,opt,name=finish_at,json=finishAt,proto3,oneof" json:"finish_at,omitempty"` // makes no pass, and lets the shard grant if it has these `changes`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleShardRequest) Reset() {
-	*x = SettleShardRequest{}
+func (x *SettleRequest) Reset() {
+	*x = SettleRequest{}
 	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleShardRequest) String() string {
+func (x *SettleRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleShardRequest) ProtoMessage() {}
+func (*SettleRequest) ProtoMessage() {}
 
-func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
+func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1100,52 +1098,32 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
-func (*SettleShardRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
+func (*SettleRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *SettleShardRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
+type SettleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*Dropped             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"` // in order; empty if there was nothing to settle
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleShardRequest) GetFinishAt() int64 {
-	if x != nil && x.FinishAt != nil {
-		return *x.FinishAt
-	}
-	return 0
-}
-
-type SettleShardResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Unsettled        bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	Shards           uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`   // exact on shard 0
-	Changes          int64                  `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"` // these count from the restore
-	DroppedLayers    int64                  `protobuf:"varint,4,opt,name=dropped_layers,json=droppedLayers,proto3" json:"dropped_layers,omitempty"`
-	DroppedSnapshots int64                  `protobuf:"varint,5,opt,name=dropped_snapshots,json=droppedSnapshots,proto3" json:"dropped_snapshots,omitempty"`
-	DroppedHolds     int64                  `protobuf:"varint,6,opt,name=dropped_holds,json=droppedHolds,proto3" json:"dropped_holds,omitempty"`
-	DroppedNames     int64                  `protobuf:"varint,7,opt,name=dropped_names,json=droppedNames,proto3" json:"dropped_names,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *SettleShardResponse) Reset() {
-	*x = SettleShardResponse{}
+func (x *SettleResponse) Reset() {
+	*x = SettleResponse{}
 	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleShardResponse) String() string {
+func (x *SettleResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleShardResponse) ProtoMessage() {}
+func (*SettleResponse) ProtoMessage() {}
 
-func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
+func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1157,56 +1135,83 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
-func (*SettleShardResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
+func (*SettleResponse) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *SettleShardResponse) GetUnsettled() bool {
-	if x != nil {
-		return x.Unsettled
-	}
-	return false
-}
-
-func (x *SettleShardResponse) GetShards() uint32 {
+func (x *SettleResponse) GetShards() []*Dropped {
 	if x != nil {
 		return x.Shards
 	}
-	return 0
+	return nil
 }
 
-func (x *SettleShardResponse) GetChanges() int64 {
+// What a shard had in the backup, and has no more.
+type Dropped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
+	Snapshots     int64                  `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Holds         int64                  `protobuf:"varint,3,opt,name=holds,proto3" json:"holds,omitempty"`
+	Names         int64                  `protobuf:"varint,4,opt,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dropped) Reset() {
+	*x = Dropped{}
+	mi := &file_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dropped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dropped) ProtoMessage() {}
+
+func (x *Dropped) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
-		return x.Changes
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
+func (*Dropped) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Dropped) GetLayers() int64 {
+	if x != nil {
+		return x.Layers
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetDroppedLayers() int64 {
+func (x *Dropped) GetSnapshots() int64 {
 	if x != nil {
-		return x.DroppedLayers
+		return x.Snapshots
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetDroppedSnapshots() int64 {
+func (x *Dropped) GetHolds() int64 {
 	if x != nil {
-		return x.DroppedSnapshots
+		return x.Holds
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetDroppedHolds() int64 {
+func (x *Dropped) GetNames() int64 {
 	if x != nil {
-		return x.DroppedHolds
-	}
-	return 0
-}
-
-func (x *SettleShardResponse) GetDroppedNames() int64 {
-	if x != nil {
-		return x.DroppedNames
+		return x.Names
 	}
 	return 0
 }
@@ -1225,7 +1230,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1242,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1255,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -1293,7 +1298,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1310,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1323,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -1360,7 +1365,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1377,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1390,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -1467,20 +1472,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\"?\n" +
 	"\x13BackUpShardResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"Z\n" +
-	"\x12SettleShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
-	"\tfinish_at\x18\x02 \x01(\x03H\x00R\bfinishAt\x88\x01\x01B\f\n" +
-	"\n" +
-	"_finish_at\"\x83\x02\n" +
-	"\x13SettleShardResponse\x12\x1c\n" +
-	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\x03R\achanges\x12%\n" +
-	"\x0edropped_layers\x18\x04 \x01(\x03R\rdroppedLayers\x12+\n" +
-	"\x11dropped_snapshots\x18\x05 \x01(\x03R\x10droppedSnapshots\x12#\n" +
-	"\rdropped_holds\x18\x06 \x01(\x03R\fdroppedHolds\x12#\n" +
-	"\rdropped_names\x18\a \x01(\x03R\fdroppedNames\"\x84\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x0f\n" +
+	"\rSettleRequest\">\n" +
+	"\x0eSettleResponse\x12,\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tidemark.v1.DroppedR\x06shards\"k\n" +
+	"\aDropped\x12\x16\n" +
+	"\x06layers\x18\x01 \x01(\x03R\x06layers\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x01(\x03R\tsnapshots\x12\x14\n" +
+	"\x05holds\x18\x03 \x01(\x03R\x05holds\x12\x14\n" +
+	"\x05names\x18\x04 \x01(\x03R\x05names\"\x84\x01\n" +
 	"\x11LoadFillerRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1497,7 +1497,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
-	"\fDUTY_REMOVED\x10\x032\xbe\b\n" +
+	"\fDUTY_REMOVED\x10\x032\xaf\b\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -1510,8 +1510,8 @@ const file_admin_proto_rawDesc = "" +
 	"DryRunMark\x12\x1e.tidemark.v1.DryRunMarkRequest\x1a\x1f.tidemark.v1.DryRunMarkResponse\x12>\n" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12P\n" +
 	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12P\n" +
-	"\vBackUpShard\x12\x1f.tidemark.v1.BackUpShardRequest\x1a .tidemark.v1.BackUpShardResponse\x12P\n" +
-	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12M\n" +
+	"\vBackUpShard\x12\x1f.tidemark.v1.BackUpShardRequest\x1a .tidemark.v1.BackUpShardResponse\x12A\n" +
+	"\x06Settle\x12\x1a.tidemark.v1.SettleRequest\x1a\x1b.tidemark.v1.SettleResponse\x12M\n" +
 	"\n" +
 	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1528,7 +1528,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_admin_proto_goTypes = []any{
 	(Duty)(0),                       // 0: tidemark.v1.Duty
 	(*PauseCollectorRequest)(nil),   // 1: tidemark.v1.PauseCollectorRequest
@@ -1548,56 +1548,58 @@ var file_admin_proto_goTypes = []any{
 	(*SetNodeDutyResponse)(nil),     // 15: tidemark.v1.SetNodeDutyResponse
 	(*BackUpShardRequest)(nil),      // 16: tidemark.v1.BackUpShardRequest
 	(*BackUpShardResponse)(nil),     // 17: tidemark.v1.BackUpShardResponse
-	(*SettleShardRequest)(nil),      // 18: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),     // 19: tidemark.v1.SettleShardResponse
-	(*LoadFillerRequest)(nil),       // 20: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 21: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 22: tidemark.v1.LoadFillerResponse
-	(*NodeStatus)(nil),              // 23: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 24: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 25: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 26: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 27: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 28: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 29: tidemark.v1.ListDeletionsResponse
+	(*SettleRequest)(nil),           // 18: tidemark.v1.SettleRequest
+	(*SettleResponse)(nil),          // 19: tidemark.v1.SettleResponse
+	(*Dropped)(nil),                 // 20: tidemark.v1.Dropped
+	(*LoadFillerRequest)(nil),       // 21: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 22: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 23: tidemark.v1.LoadFillerResponse
+	(*NodeStatus)(nil),              // 24: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 25: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 26: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 27: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 28: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 29: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 30: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	23, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	24, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	9,  // 1: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
 	6,  // 2: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
 	0,  // 3: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	21, // 4: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	7,  // 5: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	24, // 6: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	25, // 7: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	26, // 8: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	1,  // 9: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	3,  // 10: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	5,  // 11: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	10, // 12: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	12, // 13: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	14, // 14: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	16, // 15: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	18, // 16: tidemark.v1.AdminService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	20, // 17: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	8,  // 18: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	27, // 19: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	28, // 20: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	29, // 21: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	2,  // 22: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	4,  // 23: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	6,  // 24: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	11, // 25: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	13, // 26: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	15, // 27: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	17, // 28: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	19, // 29: tidemark.v1.AdminService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	22, // 30: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	20, // 4: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	22, // 5: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	7,  // 6: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	25, // 7: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	26, // 8: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	27, // 9: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	1,  // 10: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	3,  // 11: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	5,  // 12: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	10, // 13: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	12, // 14: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	14, // 15: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	16, // 16: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	18, // 17: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	21, // 18: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	8,  // 19: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	28, // 20: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	29, // 21: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	30, // 22: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	2,  // 23: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	4,  // 24: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	6,  // 25: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	11, // 26: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	13, // 27: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	15, // 28: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	17, // 29: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	19, // 30: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	23, // 31: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	19, // [19:32] is the sub-list for method output_type
+	6,  // [6:19] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1606,14 +1608,13 @@ func file_admin_proto_init() {
 		return
 	}
 	file_insight_proto_init()
-	file_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,6 +53,8 @@ const (
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
+	// PeerServiceSettleShardProcedure is the fully-qualified name of the PeerService's SettleShard RPC.
+	PeerServiceSettleShardProcedure = "/tidemark.v1.PeerService/SettleShard"
 	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
 	// RPC.
 	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
@@ -89,6 +91,7 @@ type PeerServiceClient interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -159,6 +162,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		settleShard: connect.NewClient[SettleShardRequest, SettleShardResponse](
+			httpClient,
+			baseURL+PeerServiceSettleShardProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
+			connect.WithClientOptions(opts...),
+		),
 		describeNode: connect.NewClient[DescribeNodeRequest, NodeStatus](
 			httpClient,
 			baseURL+PeerServiceDescribeNodeProcedure,
@@ -226,6 +235,7 @@ type peerServiceClient struct {
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
+	settleShard        *connect.Client[SettleShardRequest, SettleShardResponse]
 	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
 	readKeepers        *connect.Client[ReadKeepersRequest, ReadKeepersResponse]
 	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
@@ -303,6 +313,15 @@ func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderR
 // ListHosts calls tidemark.v1.PeerService.ListHosts.
 func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SettleShard calls tidemark.v1.PeerService.SettleShard.
+func (c *peerServiceClient) SettleShard(ctx context.Context, req *SettleShardRequest) (*SettleShardResponse, error) {
+	response, err := c.settleShard.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -400,6 +419,7 @@ type PeerServiceHandler interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -464,6 +484,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceSettleShardHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceSettleShardProcedure,
+		svc.SettleShard,
+		connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceDescribeNodeHandler := connect.NewUnaryHandlerSimple(
@@ -538,6 +564,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
+		case PeerServiceSettleShardProcedure:
+			peerServiceSettleShardHandler.ServeHTTP(w, r)
 		case PeerServiceDescribeNodeProcedure:
 			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
 		case PeerServiceReadKeepersProcedure:
@@ -595,6 +623,10 @@ func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHold
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SettleShard is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error) {

@@ -612,6 +612,127 @@ func (x *ListHostsResponse) GetMore() bool {
 	return false
 }
 
+// A step of Settle. It is not for admins, because finishing too soon lets a layer be deleted early.
+type SettleShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FinishAt      *int64                 `protobuf:"varint,2,opt,name=finish_at,json=finishAt,proto3,oneof" json:"finish_at,omitempty"` // makes no pass, and lets the shard grant if it has these `changes`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleShardRequest) Reset() {
+	*x = SettleShardRequest{}
+	mi := &file_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleShardRequest) ProtoMessage() {}
+
+func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
+func (*SettleShardRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SettleShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SettleShardRequest) GetFinishAt() int64 {
+	if x != nil && x.FinishAt != nil {
+		return *x.FinishAt
+	}
+	return 0
+}
+
+type SettleShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unsettled     bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`   // exact on shard 0
+	Changes       int64                  `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"` // since the restore
+	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleShardResponse) Reset() {
+	*x = SettleShardResponse{}
+	mi := &file_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleShardResponse) ProtoMessage() {}
+
+func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
+func (*SettleShardResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SettleShardResponse) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
+}
+
+func (x *SettleShardResponse) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetChanges() int64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *SettleShardResponse) GetDropped() *Dropped {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
 // The node that gets this call answers for itself.
 type DescribeNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -621,7 +742,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +754,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +767,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -660,7 +781,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +793,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +806,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -711,7 +832,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +844,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +857,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -758,7 +879,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +891,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +904,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -824,7 +945,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +957,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +970,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -875,7 +996,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1008,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1021,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -920,7 +1041,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1053,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1066,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -972,7 +1093,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1105,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1118,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1025,7 +1146,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1158,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1171,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1078,7 +1199,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1211,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1224,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1128,7 +1249,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1261,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1274,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1167,7 +1288,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1300,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1313,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1219,7 +1340,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1352,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1365,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1266,7 +1387,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"d\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"d\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\"E\n" +
@@ -1297,7 +1418,17 @@ const file_peer_proto_rawDesc = "" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x15\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"Z\n" +
+	"\x12SettleShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\tfinish_at\x18\x02 \x01(\x03H\x00R\bfinishAt\x88\x01\x01B\f\n" +
+	"\n" +
+	"_finish_at\"\x95\x01\n" +
+	"\x13SettleShardResponse\x12\x1c\n" +
+	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
+	"\achanges\x18\x03 \x01(\x03R\achanges\x12.\n" +
+	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"\x15\n" +
 	"\x13DescribeNodeRequest\"B\n" +
 	"\x12ReadKeepersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1335,8 +1466,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xd9\n" +
-	"\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xab\v\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -1346,7 +1476,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
-	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12I\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12P\n" +
+	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12I\n" +
 	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12P\n" +
 	"\vReadKeepers\x12\x1f.tidemark.v1.ReadKeepersRequest\x1a .tidemark.v1.ReadKeepersResponse\x12J\n" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
@@ -1369,7 +1500,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
@@ -1383,83 +1514,89 @@ var file_peer_proto_goTypes = []any{
 	(*RefuseHolderResponse)(nil),      // 9: tidemark.v1.RefuseHolderResponse
 	(*ListHostsRequest)(nil),          // 10: tidemark.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),         // 11: tidemark.v1.ListHostsResponse
-	(*DescribeNodeRequest)(nil),       // 12: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 13: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 14: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 15: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 16: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 17: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 18: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 19: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 20: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 21: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 22: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 23: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 24: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 25: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 26: tidemark.v1.AddLayersRequest
-	(*Relative)(nil),                  // 27: tidemark.v1.Relative
-	(*Hold)(nil),                      // 28: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 29: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 30: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 31: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 32: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 33: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 34: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 35: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 36: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 37: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 38: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 39: tidemark.v1.ListSnapshotsResponse
+	(*SettleShardRequest)(nil),        // 12: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 13: tidemark.v1.SettleShardResponse
+	(*DescribeNodeRequest)(nil),       // 14: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 15: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 16: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 17: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 18: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 19: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 20: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 21: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 22: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 23: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 24: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 25: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 26: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 27: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 28: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 29: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 30: tidemark.v1.Relative
+	(*Hold)(nil),                      // 31: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 32: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 33: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 34: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 35: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 36: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 37: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 38: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 39: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 40: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 41: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 42: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	26, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	15, // 1: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	27, // 2: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	28, // 3: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	25, // 4: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	29, // 5: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	30, // 6: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	31, // 7: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 8: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	1,  // 9: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	3,  // 10: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	32, // 11: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 12: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	6,  // 13: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	8,  // 14: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	10, // 15: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	12, // 16: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	13, // 17: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	16, // 18: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	18, // 19: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	20, // 20: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	21, // 21: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	21, // 22: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	23, // 23: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	24, // 24: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	33, // 25: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 26: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	34, // 27: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	35, // 28: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 29: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 30: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	9,  // 31: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	11, // 32: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	36, // 33: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	14, // 34: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	17, // 35: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	19, // 36: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	37, // 37: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	22, // 38: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	22, // 39: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	38, // 40: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	39, // 41: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	25, // [25:42] is the sub-list for method output_type
-	8,  // [8:25] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	28, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	29, // 1: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	17, // 2: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	30, // 3: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	31, // 4: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	27, // 5: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	32, // 6: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	33, // 7: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	34, // 8: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 9: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	1,  // 10: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	3,  // 11: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	35, // 12: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	4,  // 13: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	6,  // 14: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	8,  // 15: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	10, // 16: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	12, // 17: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	14, // 18: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	15, // 19: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	18, // 20: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	20, // 21: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	22, // 22: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	23, // 23: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	23, // 24: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	25, // 25: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	26, // 26: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	36, // 27: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 28: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	37, // 29: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	38, // 30: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 31: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 32: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	9,  // 33: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	11, // 34: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	13, // 35: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	39, // 36: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	16, // 37: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	19, // 38: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	21, // 39: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	40, // 40: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	24, // 41: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	24, // 42: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	41, // 43: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	42, // 44: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	27, // [27:45] is the sub-list for method output_type
+	9,  // [9:27] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1467,15 +1604,17 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
+	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,15 @@ None of the rejected options was built; these are arguments, not measurements.
 - **One scan, through the engine's seam.** It is consistent on both engines, and needs one 8 MiB part
   in memory. Pebble's checkpoints would be faster, and of no use to PostgreSQL.
 
+## An admin could make it delete early
+
+At first `fsck` ran the rounds, and each shard believed its caller that they had ended. We tried what
+that allows, on the skewed backup of `TestRestoreOfShardsFromDifferentMoments`: one pass on shard 1,
+finish, resume. Shard 1 had released the holds of all links, no link had pinned again, and within five
+seconds it deleted the parent of a live snapshot. Now a node runs the rounds, and the steps are calls
+between nodes. A shard could instead have asked all the others before it finishes, but that is the
+same rounds again, once for each shard.
+
 ## What was measured
 
 One run, with data in memory, on a shared machine whose load was five times its cores. Two shards held

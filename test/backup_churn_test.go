@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backup"
 )
 
 // A crowd forks a few families across shards and deletes at random, and records
@@ -114,7 +113,7 @@ func TestRestoreAfterChurn(t *testing.T) {
 	c.restoreFrom(backupID)
 	settled := make(chan error, 1)
 	go func() {
-		_, err := backup.Settle(c.ctx, c.sdk.Raw())
+		_, err := c.sdk.Raw().Settle(c.ctx, &api.SettleRequest{})
 		settled <- err
 	}()
 	c.crashLeaderOf(1)

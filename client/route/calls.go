@@ -158,6 +158,6 @@ func (r *Router) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (
 	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).BackUpShard, req)
 }
 
-func (r *Router) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).SettleShard, req)
+func (r *Router) Settle(ctx context.Context, req *api.SettleRequest) (*api.SettleResponse, error) {
+	return call(ctx, r, target{shard: anyShard.shard, long: true}, (*node).Settle, req)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backup"
 )
 
 func init() {
@@ -53,13 +52,13 @@ func settle(ctx context.Context, cmd *cobra.Command, r *remote) error {
 	if _, err := countShards(ctx, r); err != nil {
 		return err
 	}
-	shards, err := backup.Settle(ctx, r.Raw())
+	settled, err := r.Raw().Settle(ctx, &api.SettleRequest{})
 	if err != nil {
 		return fmt.Errorf("settling the catalog, in case it was restored: %w", err)
 	}
-	for shard, s := range shards {
+	for shard, s := range settled.Shards {
 		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names of the backup\n",
-			shard, s.DroppedLayers, s.DroppedSnapshots, s.DroppedHolds, s.DroppedNames)
+			shard, s.Layers, s.Snapshots, s.Holds, s.Names)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
@@ -19,36 +18,40 @@ const (
 // Settle makes the shards of a restored catalog agree with each other and with
 // the bucket, and then lets them grant. It returns what each has dropped, or
 // nothing if there was nothing to settle. It can be cut short and run again.
-func Settle(ctx context.Context, admin api.AdminServiceClient) ([]*api.SettleShardResponse, error) {
+func Settle(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
 	var last []*api.SettleShardResponse
 	for range maxRounds {
 		// Shard 0 finishes last, so it speaks for all. It also has the true list of shards.
-		first, err := admin.SettleShard(ctx, &api.SettleShardRequest{})
+		first, err := peers.SettleShard(ctx, &api.SettleShardRequest{})
 		if err != nil || !first.Unsettled {
 			return nil, err
 		}
 		round := make([]*api.SettleShardResponse, first.Shards)
 		round[0] = first
 		if err := onOtherShards(ctx, len(round), func(ctx context.Context, shard uint32) (err error) {
-			round[shard], err = admin.SettleShard(ctx, &api.SettleShardRequest{Shard: shard})
+			round[shard], err = peers.SettleShard(ctx, &api.SettleShardRequest{Shard: shard})
 			return err
 		}); err != nil {
 			return nil, err
 		}
 		// The counts are durable, so a change shows even if its pass was repeated, or was somebody else's.
 		if slices.EqualFunc(last, round, func(a, b *api.SettleShardResponse) bool { return a.Changes == b.Changes }) {
-			return round, finish(ctx, admin, round)
+			var dropped []*api.Dropped
+			for _, shard := range round {
+				dropped = append(dropped, shard.Dropped)
+			}
+			return dropped, finish(ctx, peers, round)
 		}
 		last = round
 	}
-	return nil, errors.New("the shards do not come to agree; check the nodes' clocks")
+	return nil, api.Errorf(api.InvalidArgument, "the shards do not come to agree; check the nodes' clocks")
 }
 
-func finish(ctx context.Context, admin api.AdminServiceClient, round []*api.SettleShardResponse) error {
+func finish(ctx context.Context, peers api.PeerServiceClient, round []*api.SettleShardResponse) error {
 	one := func(ctx context.Context, shard uint32) error {
-		reply, err := admin.SettleShard(ctx, &api.SettleShardRequest{Shard: shard, FinishAt: &round[shard].Changes})
+		reply, err := peers.SettleShard(ctx, &api.SettleShardRequest{Shard: shard, FinishAt: &round[shard].Changes})
 		if err == nil && reply.Unsettled {
-			err = errors.New("it changed after its last pass; run the command again")
+			err = api.Errorf(api.Unavailable, "it changed after its last pass; try again")
 		}
 		return err
 	}
@@ -73,7 +76,7 @@ func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*
 	r := state.Restore
 	return &api.SettleShardResponse{
 		Unsettled: r.Unsettled(), Shards: uint32(state.Shards), Changes: r.Changes,
-		DroppedLayers: r.Layers, DroppedSnapshots: r.Snapshots, DroppedHolds: r.Holds, DroppedNames: r.Names,
+		Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
 	}, err
 }
 

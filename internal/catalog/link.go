@@ -123,7 +123,7 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 
 // PinForLink grants the hold of another shard's link.
 func (tx *Tx) PinForLink(pin LinkPin) (Hold, error) {
-	req := Request{Token: pin.Token, Holder: ids.Holder{Number: linkHolder}}
+	req := Request{Token: pin.Token, Holder: ids.Holder{Number: linkHolder}, ofLink: true}
 	rec, err := tx.once(req, func() (record, error) { return tx.holdSealed(req, pin.Parent) })
 	return tx.holdOf(pin.Token, rec, err)
 }

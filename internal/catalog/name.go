@@ -63,9 +63,6 @@ type Stamped struct {
 // SetName returns what the name pointed to before, or zero. It runs on shard 0.
 func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 	rec, err := tx.once(req.Request, func() (record, error) {
-		if tx.fromFuture(req.Token) {
-			return record{}, ErrFutureToken
-		}
 		old, _ := tx.Name(req.Name)
 		if req.From != nil && *req.From != old.Snapshot {
 			return record{}, NameMoved

@@ -133,6 +133,16 @@ func (s *script) run(words []string) (out string) {
 		}
 		slices.Sort(states)
 		return strings.Join(states, " ")
+	case "load":
+		return s.load(words[1])
+	case "deletions":
+		return s.deletions()
+	case "future":
+		s.tokens[words[1]] = ids.TokenAt(s.wall.AddDate(1, 0, 0).UnixMilli(), 0, 0)
+		return "ok"
+	case "forge":
+		s.holder = ids.Holder{}
+		return "ok"
 	case "wait", "skew", "downtime":
 		return s.pass(words)
 	}

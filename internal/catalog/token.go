@@ -12,6 +12,8 @@ type Request struct {
 	Token       ids.Token
 	Fingerprint [8]byte // of everything else that was asked
 	Holder      ids.Holder
+
+	ofLink bool // its token is from a node's clock, which proves nothing
 }
 
 type outcome uint8
@@ -78,10 +80,10 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	if req.Token.UnixMilli() < tx.State.Horizon {
 		return rec, TokenExpired
 	}
-	if req.Holder.Number != linkHolder { // a link's token is from a node's clock, which proves nothing
-		if tx.fromFuture(req.Token) {
-			return rec, ErrFutureToken
-		}
+	if !req.ofLink && req.Token.UnixMilli() > tx.latest()+futureSlack {
+		return rec, ErrFutureToken
+	}
+	if req.Holder.Number != linkHolder { // only hosts vouch for the time
 		tx.State.pace.witness(req.Token.UnixMilli() - tx.env.Uptime)
 	}
 	rec, err := decide()
@@ -94,8 +96,6 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	tx.put(tokenKey(req.Token), &rec)
 	return rec, err
 }
-
-func (tx *Tx) fromFuture(t ids.Token) bool { return t.UnixMilli() > tx.latest()+futureSlack }
 
 // pace is what one arbiter remembers in order to move the horizon.
 type pace struct {

@@ -64,7 +64,8 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 		return "", api.Errorf(api.Overloaded, "this node has too many calls in progress; back off and retry with the same token")
 	}
 	switch procedure {
-	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure, api.AdminServiceSettleShardProcedure:
+	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
+		api.AdminServiceSettleProcedure, api.PeerServiceSettleShardProcedure:
 	default:
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
