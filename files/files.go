@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -52,10 +53,13 @@ type job struct {
 	sources []client.Source
 }
 
+// close closes the files side by side, because freeing a scratch file's pages takes a while.
 func (j *job) close() {
+	var closing sync.WaitGroup
 	for _, f := range j.open {
-		f.Close()
+		closing.Go(func() { f.Close() })
 	}
+	closing.Wait()
 }
 
 // scratch returns a file with no name, so that even a killed process leaves nothing.
@@ -70,10 +74,6 @@ func (j *job) scratch() (*os.File, error) {
 
 // build makes the next layer.
 func (j *job) build(ctx context.Context, inputs []layer.Input) error {
-	scratch, err := j.scratch()
-	if err != nil {
-		return err
-	}
 	var total int64
 	for _, in := range inputs {
 		for _, e := range in.Extents {
@@ -82,6 +82,7 @@ func (j *job) build(ctx context.Context, inputs []layer.Input) error {
 			}
 		}
 	}
+	scratch := func() (layer.Scratch, error) { return j.scratch() }
 	object, err := layer.Build(ctx, scratch, j.progress.begin("pack", total), inputs...)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 // of the cost of fetching the blocks. They wait in scratch space.
 type base struct {
 	image   *Image
-	scratch *spool
+	scratch Scratch
 	shift   map[int]int64 // by layer, from an offset in its object to one in scratch
 }
 

@@ -1,13 +1,12 @@
 package layer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -34,36 +33,13 @@ type Input struct {
 	Base *Image
 }
 
-// Scratch is an empty temporary file. It gets the compressed chunks, and 0.4%
-// of the size of all others, which are read from their Input again.
-type Scratch interface {
-	io.ReaderAt
-	io.WriterAt
-}
-
-// A spool lets many workers append to a Scratch.
-type spool struct {
-	Scratch
-	end atomic.Int64
-	// The kernel takes writes to a file one at a time too, but spins while it waits.
-	writing sync.Mutex
-}
-
-func (s *spool) reserve(n int64) int64 { return s.end.Add(n) - n }
-
-func (s *spool) add(p []byte) (int64, error) {
-	at := s.reserve(int64(len(p)))
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	_, err := s.WriteAt(p, at)
-	return at, err
-}
-
-// Build makes a layer of some files, on all cores. If progress is not nil, it
-// is told of the bytes read, by many goroutines.
-func Build(ctx context.Context, scratch Scratch, progress func(n int64), inputs ...Input) (*Object, error) {
+// Build makes a layer of some files, on all cores. It calls newScratch up to
+// once for each core, one call at a time; the caller closes those files when it
+// has finished with the Object. If progress is not nil, it is told of the bytes
+// read, by many goroutines.
+func Build(ctx context.Context, newScratch func() (Scratch, error), progress func(n int64), inputs ...Input) (*Object, error) {
 	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int { return strings.Compare(a.Name, b.Name) })
-	o := &Object{scratch: &spool{Scratch: scratch}}
+	o, scratch := &Object{}, &spools{create: newScratch}
 	var versions []*version
 	var sums []segment
 	for i := range inputs {
@@ -74,7 +50,7 @@ func Build(ctx context.Context, scratch Scratch, progress func(n int64), inputs 
 		if i > 0 && in.Name == inputs[i-1].Name {
 			return nil, fmt.Errorf("two files are named %s", in.Name)
 		}
-		packers, err := pack(ctx, in, o.scratch, progress)
+		packers, err := pack(ctx, in, scratch, progress)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name, err)
 		}
@@ -93,11 +69,7 @@ func Build(ctx context.Context, scratch Scratch, progress func(n int64), inputs 
 	if len(tail) > maxTail {
 		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
 	}
-	at, err := o.scratch.add(tail)
-	if err != nil {
-		return nil, err
-	}
-	o.add(append(sums, segment{size: int64(len(tail)), at: at})...)
+	o.add(append(sums, segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})...)
 	o.Kind = kindOf(tail)
 	return o, nil
 }
@@ -119,8 +91,12 @@ func (in *Input) check() error {
 }
 
 // pack has a file's shares packed in parallel, and returns the results in order.
-func pack(ctx context.Context, in *Input, scratch *spool, progress func(int64)) ([]*packer, error) {
-	base, err := fetchBase(ctx, in.Base, scratch)
+func pack(ctx context.Context, in *Input, scratch *spools, progress func(int64)) ([]*packer, error) {
+	var base *base
+	err := scratch.lend(func(s *spool) (err error) {
+		base, err = fetchBase(ctx, in.Base, s)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -133,10 +109,10 @@ func pack(ctx context.Context, in *Input, scratch *spool, progress func(int64)) 
 		if ctx.Err() != nil {
 			break
 		}
-		p := &packer{in: in, scratch: scratch, base: base, progress: progress}
+		p := &packer{in: in, base: base, progress: progress}
 		packers = append(packers, p)
 		group.Go(func() error {
-			if err := p.run(share); err != nil {
+			if err := scratch.lend(func(s *spool) error { return p.run(share, s) }); err != nil {
 				cancel(err)
 			}
 			return nil

@@ -47,9 +47,12 @@ func must[T any](v T, err error) T {
 }
 
 func build(t testing.TB, inputs ...Input) (*Object, error) {
-	scratch := must(os.CreateTemp(t.TempDir(), ""))
-	t.Cleanup(func() { scratch.Close() })
-	return Build(t.Context(), scratch, nil, inputs...)
+	dir := t.TempDir()
+	return Build(t.Context(), func() (Scratch, error) {
+		scratch, err := os.CreateTemp(dir, "")
+		t.Cleanup(func() { scratch.Close() })
+		return scratch, err
+	}, nil, inputs...)
 }
 
 // push adds a layer, and returns its size.
@@ -205,7 +208,8 @@ func TestEveryFlippedByteIsCaughtOrHarmless(t *testing.T) {
 			if !bytes.Equal(got, want[m.Name]) {
 				t.Fatal("wrong bytes were returned")
 			}
-			if _, err := Build(t.Context(), scratch, nil, all(got, m)); err != nil {
+			// One share needs one file, and nothing is read from it afterwards.
+			if _, err := Build(t.Context(), func() (Scratch, error) { return scratch, nil }, nil, all(got, m)); err != nil {
 				return err
 			}
 		}

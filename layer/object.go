@@ -14,7 +14,6 @@ type Object struct {
 	Kind string
 	Size int64
 
-	scratch  *spool
 	segments []segment
 }
 
@@ -22,7 +21,9 @@ type Object struct {
 // that did not shrink, and is read from its file again.
 type segment struct {
 	offset, size int64
-	at           int64 // in scratch
+
+	scratch io.ReaderAt
+	at      int64
 
 	in     *Input
 	blocks []extent
@@ -51,7 +52,7 @@ func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 		skip := offset + int64(n) - s.offset
 		part := p[n:][:min(int64(len(p)-n), s.size-skip)]
 		if s.in == nil {
-			_, err = o.scratch.ReadAt(part, s.at+skip)
+			_, err = s.scratch.ReadAt(part, s.at+skip)
 		} else if err = s.reread(part, skip); err != nil {
 			err = fmt.Errorf("%s: %w", s.in.Name, err)
 		}

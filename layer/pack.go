@@ -10,7 +10,6 @@ import (
 // A packer turns one share of a file into extents and chunks.
 type packer struct {
 	in       *Input
-	scratch  *spool
 	base     *base
 	progress func(int64)
 
@@ -22,6 +21,7 @@ type packer struct {
 
 // A filling is the chunk that a packer has begun.
 type filling struct {
+	spool  *spool // that it goes to
 	data   []byte
 	blocks []extent // where data is in the file
 	sums   []byte   // of all the share's blocks so far
@@ -34,11 +34,11 @@ type frame [ChunkSize + BlockSize]byte
 
 var frameBuffers = sync.Pool{New: func() any { return new(frame) }}
 
-func (p *packer) run(share []extent) (err error) {
+func (p *packer) run(share []extent, to *spool) (err error) {
 	read, data := chunkBuffers.Get().(*[ChunkSize]byte), chunkBuffers.Get().(*[ChunkSize]byte)
 	defer chunkBuffers.Put(read)
 	defer chunkBuffers.Put(data)
-	f := &filling{data: data[:0]}
+	f := &filling{spool: to, data: data[:0]}
 	for _, e := range share {
 		if e.at == zeros {
 			p.addZeros(e.start, e.end)
@@ -53,8 +53,7 @@ func (p *packer) run(share []extent) (err error) {
 	if err := p.flush(f); err != nil {
 		return err
 	}
-	p.sumsSegment.size = int64(len(f.sums))
-	p.sumsSegment.at, err = p.scratch.add(f.sums)
+	p.sumsSegment, err = to.add(f.sums)
 	return err
 }
 
@@ -118,8 +117,7 @@ func (p *packer) flush(f *filling) (err error) {
 	c.sum = sumOf(f.sums[int64(len(f.sums))-c.sumsSize():])
 	s := segment{size: c.Size, in: p.in, blocks: f.blocks}
 	if packed := encoder().EncodeAll(f.data, buf[:0]); len(packed) < len(f.data)-len(f.data)/32 {
-		s = segment{size: int64(len(packed))}
-		s.at, err = p.scratch.add(packed)
+		s, err = f.spool.add(packed)
 	} else {
 		s.crc = crc32.ChecksumIEEE(f.data)
 	}

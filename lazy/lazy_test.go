@@ -73,12 +73,14 @@ func newStore(t *testing.T, size int64, depth int) *store {
 				_, _ = random.Read(s.want[e.Offset:][:e.Length])
 			}
 		}
-		scratch, err := os.CreateTemp(t.TempDir(), "")
-		check(t, err)
-		object, err := layer.Build(t.Context(), scratch, nil, in)
+		object, err := layer.Build(t.Context(), func() (layer.Scratch, error) {
+			scratch, err := os.CreateTemp(t.TempDir(), "")
+			t.Cleanup(func() { scratch.Close() })
+			return scratch, err
+		}, nil, in)
 		check(t, err)
 		data, err := io.ReadAll(io.NewSectionReader(object, 0, object.Size))
-		check(t, errors.Join(err, scratch.Close()))
+		check(t, err)
 		s.objects = append(s.objects, data)
 		s.layers = append(s.layers, &api.Layer{Id: fmt.Sprint(i), Spec: &api.LayerSpec{Kind: object.Kind, Size: object.Size}})
 	}
