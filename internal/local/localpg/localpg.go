@@ -126,6 +126,9 @@ func settings(s config.LocalPostgres) []string {
 		"max_connections=500", fmt.Sprintf("shared_buffers=%dMB", buffersMiB),
 		"wal_buffers=64MB", "max_wal_size=4GB", "checkpoint_timeout=15min", "random_page_cost=1.1", "jit=off",
 		"autovacuum_naptime=5s", "autovacuum_max_workers=6", "autovacuum_vacuum_cost_limit=2000",
+		// A new database has no log segments to recycle. Every commit would wait while
+		// the primary, and then the standbys, filled the next one with zeros.
+		"wal_init_zero=off",
 	}
 	if host, port, err := net.SplitHostPort(s.Primary); err == nil {
 		list = append(list, fmt.Sprintf("primary_conninfo=host=%s port=%s", host, port), "primary_slot_name="+s.Name)
