@@ -42,9 +42,6 @@ lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	cd peers && go vet ./... && ../.tools/staticcheck ./...
 
 PEERS := raft postgres plain
-LAYERS := 2000000
-STORES := 4
-BENCH := --find-capacity
 CONTAINERD_LAYERS := 10000 100000 1000000
 
 STANDARD := bin/tidemark bench --layers 20000000 --json
@@ -60,9 +57,9 @@ bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minu
 plots: ## Draw docs/results/*.svg from the tables beside them (needs gnuplot)
 	cd docs/results && gnuplot plots.gnuplot
 
-bench-peers: build system-packages ## Measure both engines and plain PostgreSQL at LAYERS, and containerd at CONTAINERD_LAYERS
+bench-peers: build system-packages ## Measure PEERS (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
 	go build -C peers -o ../bin/peers .
-	bin/peers -stores $(STORES) -bench '--layers $(LAYERS) $(BENCH)' $(PEERS) $(addprefix containerd:,$(CONTAINERD_LAYERS))
+	bin/peers $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(PEERS)
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
 	go test $(if $(V),-v) -timeout 0 ./model $(if $(LARGE),-large)

@@ -33,6 +33,16 @@ type summary struct {
 	Steps string `json:"steps,omitempty"`
 }
 
+func (s summary) String() string {
+	verdict := fmt.Sprintf("held %.0f/s", s.Rate)
+	if !s.Held {
+		verdict = fmt.Sprintf("did not hold %.0f/s", s.Rate)
+	} else if s.NotHeldAt > 0 {
+		verdict += fmt.Sprintf(" and not %.0f/s", s.NotHeldAt)
+	}
+	return fmt.Sprintf("%s; p99 %.0f ms to pin, %.0f to add; %.0f cores busy", verdict, s.PinP99, s.AddP99, s.Cores)
+}
+
 func (o options) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, o.tidemark, slices.Concat(args, o.bench)...)
 	cmd.Stderr, cmd.Cancel = os.Stderr, func() error { return cmd.Process.Signal(syscall.SIGTERM) }

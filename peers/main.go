@@ -1,6 +1,6 @@
 // Command peers measures Tidemark's two engines, plain PostgreSQL and
-// containerd, one after another. It prints a line of JSON for each result, and
-// progress on stderr. `make bench-peers` runs it.
+// containerd, one after another. It prints progress on stderr, and ends with a
+// line of JSON and then a line of text for each result. `make bench-peers` runs it.
 package main
 
 import (
@@ -14,9 +14,13 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidemark/tidemark/peers/containerd"
 )
+
+// search has long steps of 20 s, so that one system takes under five minutes, its load included.
+const search = "--layers 2000000 --working-set 20000 --workers 8 --find-capacity --rate 6000 --duration 140s"
 
 type options struct {
 	tidemark    string
@@ -30,11 +34,11 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.tidemark, "tidemark", "bin/tidemark", "the program")
-	flag.IntVar(&o.stores, "stores", 1, "how many object stores")
+	flag.IntVar(&o.stores, "stores", 4, "how many object stores")
 	flag.IntVar(&o.shards, "shards", 12, "how many shards the engines have")
 	flag.IntVar(&o.connections, "connections", 128, "the size of plain PostgreSQL's pool")
 	flag.StringVar(&o.scratch, "memory", "/dev/shm", "a file system in memory, for the stores' objects and for all of containerd")
-	bench := flag.String("bench", "--find-capacity", "flags for tidemark bench")
+	bench := flag.String("bench", search, "flags for tidemark bench")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "usage: peers [flags] {raft | postgres | plain | containerd:LAYERS}...")
 		flag.PrintDefaults()
@@ -44,25 +48,27 @@ func main() {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	var lines []byte
+	var details, verdicts []byte
 	var failures error
 	for _, system := range flag.Args() {
+		began := time.Now()
 		result, err := o.measure(ctx, system)
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", system, err))
 			continue
 		}
 		line, _ := json.Marshal(result)
-		lines = fmt.Appendf(lines, "{\"system\":%q,%s\n", system, line[1:])
+		details = fmt.Appendf(details, "{\"system\":%q,%s\n", system, line[1:])
+		verdicts = fmt.Appendf(verdicts, "%s: %v (took %.0f s)\n", system, result, time.Since(began).Seconds())
 	}
-	os.Stdout.Write(lines) // together and last, after all the progress
+	os.Stdout.Write(append(details, verdicts...)) // together and last, after all the progress
 	if failures != nil {
 		fmt.Fprintln(os.Stderr, failures)
 		os.Exit(1)
 	}
 }
 
-func (o options) measure(ctx context.Context, system string) (any, error) {
+func (o options) measure(ctx context.Context, system string) (fmt.Stringer, error) {
 	switch system {
 	case "raft", "postgres", "plain":
 		return o.runCluster(ctx, system)

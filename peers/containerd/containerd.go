@@ -53,6 +53,10 @@ type Result struct {
 	IdleP99 float64 `json:"idle_p99_ms"`
 }
 
+func (r Result) String() string {
+	return fmt.Sprintf("p99 of a hold %.0f ms during collection, %.1f ms idle", r.P99, r.IdleP99)
+}
+
 type catalog struct {
 	*metadata.DB
 	dir   string
