@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io/fs"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -27,10 +27,8 @@ var (
 	duration = flag.Duration("duration", 15*time.Second, "how long faults go on")
 	seed     = flag.Uint64("seed", 1, "picks the faults, but not their timing against the users")
 	engine   = flag.String("engine", config.EngineRaft, "the catalog's engine")
+	patience = flag.Duration("patience", 3*time.Minute, "how long everything may take once the faults have ended")
 )
-
-// patience is how long everything may take once the faults have ended.
-const patience = 3 * time.Minute
 
 type audit struct {
 	recorder
@@ -42,14 +40,17 @@ type audit struct {
 	users       sync.WaitGroup
 	background  sync.WaitGroup
 	binary, dir string
-	cluster     *local.Cluster
+	cluster     *local.Cluster // nil if somebody else runs it
+	file        clusterfile.File
+	credential  string       // an admin's, if the nodes want one
+	https       *http.Client // presents it
 	nodes       []string
 	sdk         *client.Client
 	distant     *client.Client // its pins are slow
 }
 
 func TestAudit(t *testing.T) {
-	a := start(t, *engine, *duration)
+	a := startWatched(t, *engine, *duration)
 	var rest context.CancelFunc
 	a.working, rest = context.WithCancel(a.ctx)
 	a.raceForNames()
@@ -72,18 +73,18 @@ func TestAudit(t *testing.T) {
 
 // judge applies the rules. A run that lacks some of the work proves too little.
 func (a *audit) judge(t *testing.T, work ...string) {
-	a.mu.Lock() // the agent may still be called
-	r := slices.Clone(a.events)
-	a.mu.Unlock()
-
+	r := a.soFar()
 	t.Logf("seed %d: %d events, and %d tries with no answer\n%s", *seed, len(r), a.retries.Load(), tally(r))
+	violations := 0
 	for _, rule := range rules {
-		if broken := rule.check(r); len(broken) > 0 {
+		broken := rule.check(r)
+		if violations += len(broken); len(broken) > 0 {
 			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(3, len(broken))])
 		}
 	}
+	t.Logf("verdict: %d violations of %d rules in %d events", violations, len(rules), len(r))
 	for _, op := range work {
-		if len(r.of(op)) == 0 {
+		if !slices.ContainsFunc(r, func(e event) bool { return e.Op == op }) {
 			t.Errorf("the run had no %s", op)
 		}
 	}
@@ -92,31 +93,54 @@ func (a *audit) judge(t *testing.T, work ...string) {
 	}
 }
 
-func start(t *testing.T, engine string, storms time.Duration) *audit {
-	a := &audit{storms: storms, binary: localtest.Binary(t), dir: t.TempDir()}
+// startWatched starts a cluster that has the audit as its fence agent.
+func startWatched(t *testing.T, engine string, storms time.Duration) *audit {
+	a := &audit{storms: storms}
 	agent := httptest.NewServer(http.HandlerFunc(a.fenceAgent))
 	t.Cleanup(agent.Close)
-	a.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: engine, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.Collector.MarkRest, c.Collector.ReconcileRest = 2*time.Second, 2*time.Second
+	a.start(t, local.Options{Engine: engine, Configure: func(_ int, c *config.Node) {
 		c.Hosts = config.Hosts{SuspectAfter: silence, FenceAgent: config.FenceAgent{
 			Webhook: agent.URL, After: silence, Timeout: agentTimeout, AtOnce: 2, Rest: time.Second,
 		}}
 	}})
-	a.nodes, a.began = a.cluster.File().URLs(), time.Now()
+	return a
+}
+
+// start starts three nodes with three shards, which mark and list often.
+func (a *audit) start(t *testing.T, o local.Options) {
+	also := o.Configure
+	o.Nodes, o.Shards, o.Configure = 3, 3, func(i int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Collector.MarkRest, c.Collector.ReconcileRest = 2*time.Second, 2*time.Second
+		if also != nil {
+			also(i, c)
+		}
+	}
+	a.binary, a.cluster = localtest.Binary(t), localtest.Start(t, o)
+	a.join(t, a.cluster.File(), a.cluster.Admin())
+}
+
+// join starts the clock.
+func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
+	var err error
+	if a.https, err = presenting(credential); err != nil {
+		t.Fatal(err)
+	}
+	a.file, a.credential, a.dir, a.nodes, a.began = file, credential, t.TempDir(), file.URLs(), time.Now()
 	var cancel context.CancelFunc
-	a.ctx, cancel = context.WithTimeout(t.Context(), storms+patience)
+	a.ctx, cancel = context.WithTimeout(t.Context(), a.storms+*calm+*patience)
 	t.Cleanup(cancel)
-	connect := func(network *http.Client) *client.Client {
-		sdk, err := client.New(client.Config{Nodes: a.nodes, NodeHTTP: network})
+	connect := func(c client.Config) *client.Client {
+		c.Nodes = a.nodes
+		sdk, err := client.New(c)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = sdk.Close(a.ctx) }) // the rules have seen to its holds
 		return sdk
 	}
-	a.sdk, a.distant = connect(nil), connect(&http.Client{Transport: slowPins{}})
-	return a
+	a.sdk = connect(client.Config{Credential: credential})
+	a.distant = connect(client.Config{NodeHTTP: &http.Client{Transport: slowPins{a.https.Transport}}})
 }
 
 func (a *audit) stormy() bool { return time.Since(a.began) < a.storms }
@@ -154,7 +178,6 @@ func (a *audit) clearUp() {
 	for _, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": "files"}) {
 		a.restore(nil, s.ID, s.Labels["sum"])
 	}
-	type holder struct{ ID, Host string }
 	for _, h := range list[holder](a, "ListHolders", "holders", fields{}) {
 		if strings.HasSuffix(h.Host, "/cli") {
 			a.note(event{Op: "leftovers", Holder: h.ID, Got: strings.Join(a.holds(h.ID), " ")})
@@ -181,16 +204,7 @@ func (a *audit) clearUp() {
 		}
 	}
 	a.users.Wait()
-	a.await("the bucket has no layer", a.bucketIsEmpty)
-}
-
-func (a *audit) bucketIsEmpty() bool {
-	store, empty := a.cluster.File().Store, true
-	err := filepath.WalkDir(filepath.Join(store.Dir, store.Bucket), func(path string, d fs.DirEntry, err error) error {
-		empty = empty && (err != nil || d.IsDir() || !strings.Contains(path, "/layers/"))
-		return err
-	})
-	return empty && err == nil
+	a.settle("the bucket has no layer", a.unlikeBucket(nil))
 }
 
 // tally counts the events of each kind, by how they ended.
@@ -199,7 +213,7 @@ func tally(r record) string {
 	for _, e := range r {
 		kind := e.Op
 		switch e.Op {
-		case "fault", "push", "await":
+		case "fault", "push", "await", "leak", "status", "why", "steer":
 			kind += ", " + e.Name
 		case "look":
 			kind += ", " + e.Got
@@ -224,8 +238,10 @@ func (a *audit) keep(t *testing.T, r record) {
 		lines = fmt.Appendln(lines, e)
 	}
 	files := map[string][]byte{"record.jsonl": lines}
-	for _, p := range a.cluster.Processes() {
-		files[p.Name+".log"], _ = os.ReadFile(p.Log) // localtest reports a missing log
+	if a.cluster != nil {
+		for _, p := range a.cluster.Processes() {
+			files[p.Name+".log"], _ = os.ReadFile(p.Log) // localtest reports a missing log
+		}
 	}
 	for name, data := range files {
 		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {

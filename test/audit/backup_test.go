@@ -13,7 +13,7 @@ import (
 // TestRestoredBackup takes backups under load and faults, loses every disk of
 // the catalog, restores one backup, and lets the collector run again.
 func TestRestoredBackup(t *testing.T) {
-	a := start(t, config.EngineRaft, min(*duration, 20*time.Second))
+	a := startWatched(t, config.EngineRaft, min(*duration, 20*time.Second))
 	holder := a.register("vm", "1")
 	for range 4 {
 		a.fork(holder)
@@ -97,7 +97,6 @@ func (a *audit) takeStock(holder string) {
 	for _, n := range list[named](a, "ListNames", "names", fields{}) {
 		a.note(event{Op: "listed name", Name: n.Name, Snapshot: n.Snapshot})
 	}
-	type hold struct{ ID, Layer string }
 	for _, h := range list[hold](a, "ListHolds", "holds", fields{"holder": holder}) {
 		again, err := a.sdk.Host(holder).PinLayer(a.ctx, h.Layer)
 		for i := 0; err == nil && i < len(again.Chain()); i++ {

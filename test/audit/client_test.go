@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -23,10 +25,31 @@ type fields = map[string]any
 // noAnswer is the reason of a try whose outcome is open.
 const noAnswer = "no answer"
 
-var plain = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var plain = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
 
-func token() string {
-	t := fmt.Sprintf("%012x", time.Now().UnixMilli())
+// presenting returns a client that shows a credential, as curl would.
+func presenting(credential string) (*http.Client, error) {
+	if credential == "" {
+		return plain, nil
+	}
+	pair, err := tls.LoadX509KeyPair(credential, credential)
+	if err != nil {
+		return nil, err
+	}
+	last := len(pair.Certificate) - 1
+	authority, err := x509.ParseCertificate(pair.Certificate[last])
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool(), GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
+	config.RootCAs.AddCert(authority)
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, TLSClientConfig: config}}, nil
+}
+
+func token() string { return tokenAt(time.Now()) }
+
+func tokenAt(made time.Time) string {
+	t := fmt.Sprintf("%012x", made.UnixMilli())
 	return fmt.Sprintf("%s-%s-7%03x-8%03x-%012x", t[:8], t[8:], rand.N(1<<12), rand.N(1<<12), rand.Int64N(1<<48))
 }
 
@@ -34,7 +57,7 @@ func digest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) 
 
 func pick[T any](from []T) T { return from[rand.N(len(from))] }
 
-func (a *audit) send(limit time.Duration, method, url string, headers map[string]string, body []byte) (status int, reply []byte) {
+func (a *audit) send(via *http.Client, limit time.Duration, method, url string, headers map[string]string, body []byte) (status int, reply []byte) {
 	ctx, cancel := context.WithTimeout(a.ctx, limit)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
@@ -44,7 +67,7 @@ func (a *audit) send(limit time.Duration, method, url string, headers map[string
 	for name, value := range headers {
 		req.Header.Set(name, value)
 	}
-	resp, err := plain.Do(req)
+	resp, err := via.Do(req)
 	if err != nil {
 		return 0, nil
 	}
@@ -55,10 +78,14 @@ func (a *audit) send(limit time.Duration, method, url string, headers map[string
 	return resp.StatusCode, reply
 }
 
-// try sends a call once, and returns the reason for which it failed, or "".
-func (a *audit) try(limit time.Duration, node, method string, req fields, reply any) string {
+// try sends a call once, and returns the reason for which it failed, or "". A
+// method of another service than the repository's is written AdminService/Check.
+func (a *audit) try(via *http.Client, limit time.Duration, node, method string, req fields, reply any) string {
+	if !strings.Contains(method, "/") {
+		method = "RepositoryService/" + method
+	}
 	body, _ := json.Marshal(req) // it has only strings, numbers and maps of them
-	status, text := a.send(limit, http.MethodPost, node+"/tidemark.v1.RepositoryService/"+method, map[string]string{"Content-Type": "application/json"}, body)
+	status, text := a.send(via, limit, http.MethodPost, node+"/tidemark.v1."+method, map[string]string{"Content-Type": "application/json"}, body)
 	var failure struct{ Message string }
 	switch status {
 	case http.StatusOK:
@@ -85,7 +112,7 @@ func (a *audit) call(method string, req fields, reply any) string {
 		if rand.N(10) == 0 {
 			limit = rand.N(2 * time.Millisecond)
 		}
-		if reason := a.try(limit, pick(a.nodes), method, req, reply); reason != noAnswer {
+		if reason := a.try(a.https, limit, pick(a.nodes), method, req, reply); reason != noAnswer {
 			return reason
 		}
 		if limit == patience {
@@ -121,10 +148,44 @@ func list[T any](a *audit, method, key string, req fields) (all []T) {
 type (
 	withID   struct{ ID string }
 	snapshot struct {
-		ID     string
-		Labels map[string]string
+		ID      string
+		Head    string
+		Labels  map[string]string
+		Deleted bool
+	}
+	hold struct {
+		ID, Layer string
+		Released  bool
+	}
+	holder struct {
+		ID, Host, FenceReason string
+		Suspect, Fenced       bool
+	}
+	layer struct {
+		ID, Parent, State, Key string
+		Spec                   struct{ SHA256 string }
+		Transfer               transfer
+	}
+	transfer struct {
+		URL     string
+		Headers map[string]string
 	}
 )
+
+func spec(content string) fields {
+	return fields{"kind": "disk", "size": len(content), "sha256": digest([]byte(content))}
+}
+
+// put uploads, and says if its first try was answered. If not, that may yet land.
+func (a *audit) put(to transfer, content string) (atOnce bool) {
+	tries := 0
+	a.until(func() bool {
+		tries++
+		status, _ := a.send(plain, 5*time.Second, http.MethodPut, to.URL, to.Headers, []byte(content))
+		return status == http.StatusOK || status == http.StatusPreconditionFailed
+	})
+	return tries == 1
+}
 
 func (a *audit) register(host, boot string) string {
 	var reply struct{ Holder string }
@@ -144,21 +205,11 @@ func (a *audit) holds(holder string) (ids []string) {
 func (a *audit) publish(holder, namespace string, labels map[string]string) string {
 	content := token()
 	var added struct {
-		Hold   struct{ ID, Layer string }
-		Layers [1]struct {
-			Transfer struct {
-				URL     string
-				Headers map[string]string
-			}
-		}
+		Hold   hold
+		Layers [1]layer
 	}
-	a.must("AddLayers", fields{"token": token(), "holder": holder, "presign": true,
-		"layers": []fields{{"kind": "disk", "size": len(content), "sha256": digest([]byte(content))}}}, &added)
-	to := added.Layers[0].Transfer
-	a.until(func() bool {
-		status, _ := a.send(5*time.Second, http.MethodPut, to.URL, to.Headers, []byte(content))
-		return status == http.StatusOK || status == http.StatusPreconditionFailed
-	})
+	a.must("AddLayers", fields{"token": token(), "holder": holder, "presign": true, "layers": []fields{spec(content)}}, &added)
+	a.put(added.Layers[0].Transfer, content)
 	var reply struct{ Snapshot withID }
 	a.must("Publish", fields{"token": token(), "holder": holder, "head": added.Hold.Layer, "namespace": namespace, "labels": labels}, &reply)
 	a.must("Release", fields{"hold": added.Hold.ID}, nil)
@@ -181,7 +232,7 @@ func (a *audit) command(signal os.Signal, args ...string) (out, failure string) 
 	var stdout, stderr strings.Builder
 	cmd := exec.CommandContext(a.ctx, a.binary, args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+a.cluster.Path(), "TIDEMARK_HOLDER=", "TIDEMARK_STATE="+filepath.Join(a.dir, "state"))
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+a.cluster.Path(), "TIDEMARK_CREDENTIAL="+a.credential, "TIDEMARK_HOLDER=", "TIDEMARK_STATE="+filepath.Join(a.dir, "state"))
 	if err := cmd.Start(); err != nil {
 		return "", err.Error()
 	}

@@ -1,22 +1,28 @@
 package audit
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
 type target struct {
 	name      string
 	processes func() []*local.Process
+	harms     []harm
 }
 
-var harms = []struct {
+type harm struct {
 	name     string
 	do, undo func(*local.Process) error
-}{
+}
+
+var harms = []harm{
 	{"kill", signal((*local.Process).Kill), (*local.Process).Start},
 	{"freeze", signal((*local.Process).Freeze), signal((*local.Process).Thaw)},
 	{"restart", signal((*local.Process).Stop), (*local.Process).Start},
@@ -29,13 +35,55 @@ func signal(send func(*local.Process)) func(*local.Process) error {
 // breakNodes favours shard 0's leader, which has the names and the heartbeats.
 func (a *audit) breakNodes() {
 	random := rand.New(rand.NewPCG(*seed, 1))
-	leader := target{"shard 0's leader", a.firstLeader}
-	a.storm(random, leader, leader, target{"all nodes", a.cluster.Nodes},
-		target{"a node", func() []*local.Process { return a.cluster.Nodes()[random.IntN(len(a.nodes)):][:1] }})
+	leader := target{"shard 0's leader", a.firstLeader, harms}
+	a.storm(random, leader, leader, target{"all nodes", a.cluster.Nodes, harms},
+		target{"a node", func() []*local.Process { return a.cluster.Nodes()[random.IntN(len(a.nodes)):][:1] }, harms})
+}
+
+// breakNodesAndDisks adds, on the built-in engine, the two ways for a disk to forget.
+func (a *audit) breakNodesAndDisks() {
+	random := rand.New(rand.NewPCG(*seed, 3))
+	some := func() []*local.Process { return a.cluster.Nodes()[random.IntN(3):][:1] }
+	targets := []target{{"a node", some, harms}, {"all nodes", a.cluster.Nodes, harms}}
+	if *engine == config.EngineRaft {
+		targets = append(targets,
+			target{"a node", some, []harm{{"empty the disk of", emptyDisk, (*local.Process).Start}}},
+			target{"a node", some, []harm{{"outvote with the old disk of", a.outvote, a.startAll}}})
+	}
+	a.storm(random, targets...)
+}
+
+func emptyDisk(p *local.Process) error {
+	p.Kill()
+	return os.RemoveAll(p.Dir)
+}
+
+// outvote is the design's case: A and B commit while C is down, both die, and
+// B returns with an old disk. B and C are then a majority that knows too little.
+func (a *audit) outvote(b *local.Process) error {
+	others, old := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b }), b.Dir+".old"
+	b.Kill()
+	err := errors.Join(os.CopyFS(old, os.DirFS(b.Dir)), b.Start(), b.Ready(a.ctx))
+	others[1].Kill()
+	time.Sleep(2 * time.Second)
+	others[0].Kill()
+	err = errors.Join(err, emptyDisk(b), os.Rename(old, b.Dir), b.Start(), others[1].Start())
+	time.Sleep(2 * time.Second)
+	return err
+}
+
+func (a *audit) startAll(*local.Process) (err error) {
+	for _, p := range a.cluster.Nodes() {
+		err = errors.Join(err, p.Start())
+	}
+	for _, p := range a.cluster.Nodes() {
+		err = errors.Join(err, p.Ready(a.ctx))
+	}
+	return err
 }
 
 func (a *audit) breakStore() {
-	a.storm(rand.New(rand.NewPCG(*seed, 2)), target{"the store", a.cluster.Stores})
+	a.storm(rand.New(rand.NewPCG(*seed, 2)), target{"the store", a.cluster.Stores, harms})
 }
 
 func (a *audit) firstLeader() (leader []*local.Process) {
@@ -56,7 +104,8 @@ func (a *audit) storm(random *rand.Rand, targets ...target) {
 		return time.Duration(f * f * float64(2*silence))
 	}
 	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell()) {
-		t, h := targets[random.IntN(len(targets))], harms[random.IntN(len(harms))]
+		t := targets[random.IntN(len(targets))]
+		h := t.harms[random.IntN(len(t.harms))]
 		e, processes := a.begin(event{Op: "fault", Name: h.name + " " + t.name}), t.processes()
 		each := func(step func(*local.Process) error) {
 			for _, p := range processes {

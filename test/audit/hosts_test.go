@@ -86,7 +86,7 @@ func (a *audit) shout(holder string) {
 	defer tries.Wait()
 	for ; a.working.Err() == nil; time.Sleep(silence / 8) {
 		for _, node := range a.nodes {
-			tries.Go(func() { a.try(silence, node, "Heartbeat", fields{"holder": holder}, nil) })
+			tries.Go(func() { a.try(a.https, silence, node, "Heartbeat", fields{"holder": holder}, nil) })
 		}
 	}
 }
@@ -99,10 +99,6 @@ func (a *audit) beat(holder string) {
 
 // look notes the state of a host's lives, or of all hosts, and returns the last.
 func (a *audit) look(host string) (state string) {
-	type holder struct {
-		ID, Host, FenceReason string
-		Suspect, Fenced       bool
-	}
 	e := a.begin(event{Op: "look"})
 	for _, h := range list[holder](a, "ListHolders", "holders", fields{"host": host}) {
 		switch e.Holder, e.Name, e.List, e.Got = h.ID, h.Host, nil, "fine"; {

@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 // hostAgent recovers, and waits for a line. Then it starts and stops VMs, and
 // says what it does with the holds of those that outlive it.
 func hostAgent(ctx context.Context, path, holder, snapshot string, nodes []string) error {
-	sdk, err := client.New(client.Config{Nodes: nodes})
+	sdk, err := client.New(client.Config{Nodes: nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL")})
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (a *audit) agentsLife(holder string, args []string, brief bool) {
 	ctx, kill := context.WithCancel(a.ctx)
 	defer kill()
 	cmd := exec.CommandContext(ctx, os.Args[0], args...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "AUDIT_HOST_AGENT=1"), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), "AUDIT_HOST_AGENT=1", "TIDEMARK_CREDENTIAL="+a.credential), os.Stderr
 	in, noInput := cmd.StdinPipe()
 	out, noOutput := cmd.StdoutPipe()
 	if err := errors.Join(noInput, noOutput, cmd.Start()); err != nil {

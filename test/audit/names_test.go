@@ -79,16 +79,16 @@ func (a *audit) raceForNames() {
 }
 
 // slowPins is a network on which a name has time to move between its lookup and the pin.
-type slowPins struct{}
+type slowPins struct{ next http.RoundTripper }
 
-func (slowPins) RoundTrip(req *http.Request) (*http.Response, error) {
+func (s slowPins) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Header.Get("Upgrade") != "" {
 		return nil, errors.New("a trunk would hide the pins")
 	}
 	if strings.HasSuffix(req.URL.Path, "/Pin") {
 		time.Sleep(rand.N(100 * time.Millisecond))
 	}
-	return plain.Transport.RoundTrip(req)
+	return s.next.RoundTrip(req)
 }
 
 func (a *audit) moveName(name, to string) event {

@@ -17,10 +17,15 @@ type event struct {
 	Snapshot string  `json:"snapshot,omitempty"`
 	Holder   string  `json:"holder,omitempty"`
 	Expected *string `json:"expected,omitempty"`
+	Layer    string  `json:"layer,omitempty"`
+	Hold     string  `json:"hold,omitempty"`
+	// Old says that the token may have been below the horizon by the end.
+	Old bool `json:"old,omitempty"`
 
 	Err  string   `json:"err,omitempty"`
 	Got  string   `json:"got,omitempty"`
 	List []string `json:"list,omitempty"`
+	Over bool     `json:"over,omitempty"` // the reply said released, or deleted
 	// Want is what a user who works alone knows that Got must be.
 	Want string `json:"want,omitempty"`
 }
@@ -83,3 +88,9 @@ func (r *recorder) end(e event) event {
 }
 
 func (r *recorder) note(e event) { r.end(r.begin(e)) }
+
+func (r *recorder) soFar() record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clip(r.events)
+}

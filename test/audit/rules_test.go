@@ -14,6 +14,19 @@ var rules = []struct {
 	name  string
 	check func(record) record
 }{
+	{"P1 saved", keptWhile("save")},
+	{"P2 held", keptWhile("hold", "add")},
+	{"P1 and P2 whole and right", asWanted("chain", "fetch", "wrong bytes")},
+	{"P3 protected or refused", condemnedStaysSo},
+	{"P3 same answer", retriesAgree},
+	{"P4 leaves first", leavesGoFirst},
+	{"P4 no leak", asWanted("leak")},
+	{"P5 unpaused", grantsAreFast},
+	{"P6 true refusals", grantsAreRefusedTruly},
+	{"P6 current answers", answersAreCurrent},
+	{"P6 unique IDs", idsAreUnique},
+	{"status and why are true", asWanted("status", "why")},
+	{"deletions are on record", deletionsAreOnRecord},
 	{"names are linearizable", namesAreLinearizable},
 	{"no name dangles", noNameDangles},
 	{"a move happens once", movesHappenOnce},
@@ -32,13 +45,18 @@ var rules = []struct {
 	{"nothing else fails", nothingElseFails},
 }
 
-func (r record) where(bad func(event) bool) record {
-	return slices.DeleteFunc(slices.Clone(r), func(e event) bool { return !bad(e) })
+func (r record) where(bad func(event) bool) (some record) {
+	for _, e := range r {
+		if bad(e) {
+			some = append(some, e)
+		}
+	}
+	return some
 }
 
-func asWanted(op string) func(record) record {
+func asWanted(ops ...string) func(record) record {
 	return func(r record) record {
-		return r.of(op).where(func(e event) bool { return e.Err == "" && e.Got != e.Want })
+		return r.of(ops...).where(func(e event) bool { return e.Err == "" && e.Got != e.Want })
 	}
 }
 
@@ -53,10 +71,14 @@ var allowed = map[string][]string{
 	"push":    {interrupted},
 	"restore": {interrupted},
 	"squash":  {interrupted},
+	"fetch":   {missing},
 }
 
 func nothingElseFails(r record) record {
-	return r.where(func(e event) bool { return e.Err != "" && e.Op != "agent" && !slices.Contains(allowed[e.Op], e.Err) })
+	judged := []string{"agent", "hold", "add", "save", "again", "see"} // by other rules, whatever the failure
+	return r.where(func(e event) bool {
+		return e.Err != "" && !slices.Contains(judged, e.Op) && !slices.Contains(allowed[e.Op], e.Err)
+	})
 }
 
 // aName is a register with compare-and-swap. The deletion of a snapshot needs a
@@ -132,7 +154,7 @@ func refusalsAreTrue(r record) record {
 		}
 	}
 	return r.where(func(e event) bool {
-		return e.Err == "snapshot_deleted" && !deleting.before(e.Snapshot, e.End) ||
+		return e.Err == "snapshot_deleted" && e.Op != "again" && !deleting.before(e.Snapshot, e.End) ||
 			e.Err == "snapshot_named" && !naming.before(e.Snapshot, e.End)
 	})
 }

@@ -19,10 +19,76 @@ var (
 	aDelete = event{Op: "delete", Snapshot: "s"}
 	aBeat   = event{Op: "beat", Holder: "h"}
 	aGrant  = event{Op: "granted", Holder: "h", List: []string{"a"}}
+
+	aRoot  = event{Op: "layer", Layer: "root", Got: "key1"}
+	aChild = event{Op: "layer", Layer: "child", Name: "root", Got: "key2"}
+	aSave  = event{Op: "save", Token: "t", Holder: "h", Snapshot: "s", Got: "child"}
+	aHold  = event{Op: "hold", Token: "t", Holder: "h", Hold: "a", Got: "child"}
+	aLoss  = event{Op: "fetch", Layer: "root", Err: missing}
+	aFence = event{Op: "fence", Holder: "h", Want: "why"}
+	anEnd  = event{Op: "release", Hold: "a"}
+	aRead  = event{Op: "record read"}
+	aCalm  = event{Op: "calm", End: time.Hour}
 )
+
+// changed is a retry of a request, with another answer.
+func changed(e event, change func(*event)) event {
+	e.Op = "again"
+	change(&e)
+	return e
+}
 
 // lies has, for each rule, ways to break its promise.
 var lies = map[string]map[string]record{
+	"P1 saved": {
+		"an ancestor goes":        inTurn(aChild, aSave, aLoss, aDelete),
+		"a head is condemned":     inTurn(aSave, event{Op: "hold", Layer: "child", Err: "layer_condemned"}),
+		"a fence ends a snapshot": inTurn(aChild, aSave, aFence, aLoss),
+	},
+	"P2 held": {
+		"an ancestor goes":     inTurn(aChild, aHold, aLoss, anEnd),
+		"the fence comes late": inTurn(aChild, aHold, aLoss, aFence),
+	},
+	"P1 and P2 whole and right": {
+		"other bytes":   inTurn(event{Op: "fetch", Want: "a", Got: "b"}),
+		"a short chain": inTurn(event{Op: "chain", Want: "a b", Got: "b"}),
+	},
+	"P3 protected or refused": {"it lives again": inTurn(aChild, aLoss, aSave)},
+	"P3 same answer": {
+		"a second hold":        inTurn(aHold, changed(aHold, func(e *event) { e.Hold = "b" })),
+		"a refusal is undone":  inTurn(event{Op: "hold", Token: "t", Err: "snapshot_deleted"}, changed(aHold, func(*event) {})),
+		"a live token expires": inTurn(aHold, event{Op: "again", Token: "t", Err: "token_expired", Old: true}),
+		"a young one expires":  inTurn(aHold, anEnd, event{Op: "again", Token: "t", Err: "token_expired"}),
+	},
+	"P4 leaves first": {"the root goes first": inTurn(aChild, aLoss, event{Op: "fetch", Layer: "child"}, event{Op: "reclaimed", Layer: "child"})},
+	"P4 no leak":      {"an object stays": inTurn(event{Op: "leak", Got: differ(nil, map[string]int{"key1": 1})})},
+	"P5 unpaused": {
+		"a slow pin":    {aCalm, {Op: "hold", End: 50 * time.Millisecond}},
+		"a skipped job": {aCalm, {Op: "hold"}, {Op: "skipped"}},
+	},
+	"P6 true refusals": {
+		"nobody deleted it":     inTurn(aSave, event{Op: "hold", Snapshot: "s", Err: "snapshot_deleted"}),
+		"a forgotten publish":   inTurn(aSave, event{Op: "see", Snapshot: "s", Err: "not_found"}),
+		"nobody fenced it":      inTurn(event{Op: "add", Holder: "h", Err: "holder_fenced"}),
+		"it was uploaded":       inTurn(event{Op: "save", Err: "layer_not_sealed"}),
+		"it was not uploaded":   inTurn(event{Op: "save", Name: unsent}),
+		"a chain of 61":         inTurn(event{Op: "add", Want: "61"}),
+		"a young token expires": inTurn(event{Op: "add", Err: "token_expired"}),
+	},
+	"P6 current answers": {
+		"a deleted snapshot is seen": inTurn(aDelete, event{Op: "see", Snapshot: "s"}),
+		"a fenced holder is served":  inTurn(aFence, aHold),
+		"a release is forgotten":     inTurn(aHold, anEnd, changed(aHold, func(*event) {})),
+		"a hold ends by itself":      inTurn(aHold, changed(aHold, func(e *event) { e.Over = true })),
+	},
+	"P6 unique IDs":           {"a hold twice": inTurn(aHold, aHold), "a key twice": inTurn(aRoot, event{Op: "layer", Layer: "other", Got: "key1"})},
+	"status and why are true": {"a wrong count": inTurn(event{Op: "status", Got: "too many"})},
+	"deletions are on record": {
+		"a lost entry":     inTurn(aRoot, aRead),
+		"a lost reason":    inTurn(aFence, event{Op: "on record", Name: "h"}, aRead),
+		"an entry twice":   inTurn(aSave, event{Op: "on record", Name: "s"}, event{Op: "on record", Name: "s"}, aRead),
+		"a made-up reason": inTurn(aRoot, event{Op: "on record", Name: "root", Got: "snapshot s was deleted"}, aRead),
+	},
 	"names are linearizable": {
 		"a lost move":           inTurn(aSet, event{Op: "get", Name: "x:1", Err: "not_found"}),
 		"a stale pin":           inTurn(aSet, event{Op: "set", Name: "x:1", Snapshot: "u", Got: "s"}, event{Op: "pin", Name: "x:1", Got: "s"}),

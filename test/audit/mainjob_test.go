@@ -1,0 +1,74 @@
+package audit
+
+import (
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+var (
+	elsewhere = flag.String("cluster", "", "the cluster.json of an empty cluster that somebody else runs and breaks")
+	calm      = flag.Duration("calm", 0, "how long the load goes on after healing, with P5 asserted")
+)
+
+// TestMainJob checks P1 to P6. Its own cluster has TLS.
+func TestMainJob(t *testing.T) {
+	a := &audit{storms: *duration}
+	if *elsewhere == "" {
+		a.start(t, local.Options{Engine: *engine, Secure: true})
+		a.users.Go(a.breakNodesAndDisks)
+		a.users.Go(a.breakStore)
+	} else {
+		file, err := clusterfile.Load(*elsewhere)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.join(t, file, os.Getenv("TIDEMARK_CREDENTIAL"))
+		if len(list[holder](a, "ListHolders", "holders", fields{})) > 0 {
+			t.Fatal("the audit deletes all that it finds, so it needs a cluster that no host has used")
+		}
+		a.raceForNames()
+		a.crashAgents("crashing1")
+		a.crashAgents("crashing2")
+	}
+	a.mainJob(t, a.stormy)
+}
+
+// mainJob churns, and then waits for the other users and the cluster's health.
+func (a *audit) mainJob(t *testing.T, goOn func() bool) {
+	c := a.newChurn()
+	a.users.Go(func() {
+		for time.Sleep(time.Second); goOn(); time.Sleep(2 * time.Second) {
+			c.fenceOne()
+		}
+	})
+	t.Logf("the load began at %v", a.began)
+	c.run(goOn)
+	a.users.Wait()
+	a.heal()
+	for _, n := range list[named](a, "ListNames", "names", fields{}) {
+		a.point(n.Name, "")
+	}
+	a.dropAll("crashing", "")
+	c.reckon()
+	if *calm > 0 {
+		span := a.begin(event{Op: "calm"})
+		c.run(func() bool { return time.Since(a.began) < span.Start+*calm })
+		span = a.end(span)
+		r := a.soFar()
+		t.Logf("in the calm, p99 was %v for Pin, %v for AddLayers, and %v until a chain of 60 was gone",
+			p99(during(r, span, "hold")), p99(during(r, span, "add")), p99(during(r, span, "reclaimed")))
+	}
+	a.dropAll("", churned)
+	a.settle("the bucket has no layer", a.unlikeBucket(nil))
+	a.settle("the catalog has nothing", a.unlikeCounts(0, 0, 0, 0))
+	a.readRecord()
+	for _, e := range a.soFar().of("leak", "status") {
+		t.Logf("at %v, after a wait of %v: %s", e.End.Round(time.Second), (e.End - e.Start).Round(time.Millisecond), e.Name)
+	}
+	a.judge(t, "hold", "add", "save", "again", "fetch", "fence", "on record")
+}
