@@ -315,6 +315,8 @@ type GetCollectorResponse struct {
 	MarkedLayers      int64                  `protobuf:"varint,14,opt,name=marked_layers,json=markedLayers,proto3" json:"marked_layers,omitempty"` // seen so far by the one under way
 	HorizonUnixMs     int64                  `protobuf:"varint,15,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	OldestGarbageMs   int64                  `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"` // the longest that anything has waited for the recheck, the store or another shard
+	BackupEveryMs     int64                  `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`       // only on shard 0, and if it has a schedule
+	BackupUnixMs      int64                  `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`          // when the newest complete backup began, as that schedule last saw
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -457,6 +459,20 @@ func (x *GetCollectorResponse) GetHorizonUnixMs() int64 {
 func (x *GetCollectorResponse) GetOldestGarbageMs() int64 {
 	if x != nil {
 		return x.OldestGarbageMs
+	}
+	return 0
+}
+
+func (x *GetCollectorResponse) GetBackupEveryMs() int64 {
+	if x != nil {
+		return x.BackupEveryMs
+	}
+	return 0
+}
+
+func (x *GetCollectorResponse) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
 	}
 	return 0
 }
@@ -1414,7 +1430,7 @@ const file_admin_proto_rawDesc = "" +
 	"\brestored\x18\x02 \x01(\bR\brestored\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x04\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xe4\x04\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -1434,7 +1450,9 @@ const file_admin_proto_rawDesc = "" +
 	"lastMarkMs\x12#\n" +
 	"\rmarked_layers\x18\x0e \x01(\x03R\fmarkedLayers\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x0f \x01(\x03R\rhorizonUnixMs\x12*\n" +
-	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\"\x12\n" +
+	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x12&\n" +
+	"\x0fbackup_every_ms\x18\x11 \x01(\x03R\rbackupEveryMs\x12$\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\"\x12\n" +
 	"\x10GetStatusRequest\"\x94\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
 	"\n" +

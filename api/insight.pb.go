@@ -26,10 +26,12 @@ const (
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why it did not answer; the rest is then empty
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why it did not answer; the next three are then empty
 	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
 	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // Pin and AddLayers, since the node started
+	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	Duty          string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,20 @@ func (x *NodeStatus) GetGrants() []*LatencyBucket {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDuty() string {
+	if x != nil {
+		return x.Duty
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -785,14 +801,16 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\xba\x01\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\xe2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x122\n" +
-	"\x06grants\x18\x05 \x03(\v2\x1a.tidemark.v1.LatencyBucketR\x06grants\"u\n" +
+	"\x06grants\x18\x05 \x03(\v2\x1a.tidemark.v1.LatencyBucketR\x06grants\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04duty\x18\a \x01(\tR\x04duty\"u\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +

@@ -61,3 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} does not keep up."
+
+  - name: tidemark-backups
+    rules:
+      - alert: TidemarkBackupIsOld
+        expr: time() - max by (job) (tidemark_backup_timestamp_seconds) > 2 * max by (job) (tidemark_backup_every_seconds)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has been completed for two periods of the schedule."

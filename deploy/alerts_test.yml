@@ -22,6 +22,10 @@ tests:
       - {series: 'tidemark_shard_leading{shard="2", instance="a"}', values: 1+0x64 0 1+0x4}
       - {series: 'tidemark_replica_ready{shard="0"}', values: 1+0x70}
       - {series: 'tidemark_replica_ready{shard="1"}', values: 0+0x70}
+      - {series: 'tidemark_backup_every_seconds{job="late"}', values: 600+0x70}
+      - {series: 'tidemark_backup_timestamp_seconds{job="late"}', values: 0+0x70}
+      - {series: 'tidemark_backup_every_seconds{job="on time"}', values: 600+0x70}
+      - {series: 'tidemark_backup_timestamp_seconds{job="on time"}', values: 0+50x70}
     promql_expr_test:
       - expr: count by (alertname, shard, method) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -39,3 +43,4 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkGrantsFail"}'}
           - {value: 1, labels: '{alertname="TidemarkShardHasNoLeader", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
+          - {value: 1, labels: '{alertname="TidemarkBackupIsOld"}'}

@@ -60,6 +60,13 @@ seconds it deleted the parent of a live snapshot. Now a node runs the rounds, an
 between nodes. A shard could instead have asked all the others before it finishes, but that is the
 same rounds again, once for each shard.
 
+## Pruning
+
+The manual used to say: give the prefix a lifecycle rule. That was wrong twice. A rule by age deletes
+the last good backup while the schedule is broken. And a shard that is added to a restored cluster reads
+the manifest that the cluster came from, so after the rule had run it would never have started. Now the
+schedule deletes by count, only after it has made a new one, and never that one.
+
 ## What was measured
 
 One run, with data in memory, on a shared machine whose load was five times its cores. Two shards held

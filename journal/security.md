@@ -29,6 +29,21 @@ A restarted node asks the bucket once before it lets a client in, even with a sa
 looks too small to matter, and is not: with that wait taken out, `TestCredentialsThroughFaults` got a
 revoked credential through on one of its restarts, in the one run that we made.
 
+## Revoking a node
+
+Nodes were exempt at first. Looking them up too was not enough:
+
+- Raft's messages travel on one upgraded connection, and are not calls. The guard closes those. With that
+  line taken out, `TestRevokingANode` fails.
+- The others call the revoked node too, over connections that are already open, and believe its member
+  lists. So each reply is checked, and not only each handshake.
+- A revoked node relays its clients' calls. `unauthenticated` is final, and would have reached a client
+  that should retry, so a node is told `unavailable`.
+
+A cluster cannot change from http to TLS in place. Its nodes could keep their names and dial another
+scheme, but then `GetTopology` would give clients URLs that do not work. The old refusal advised "an
+empty dir", which on all nodes destroys the catalog; the new one names the way.
+
 ## Whose holder is this?
 
 `Release` carries only a hold's ID, which has the holder's number and not its host.

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -100,5 +103,47 @@ func TestCredentialsThroughFaults(t *testing.T) {
 	}
 	if holds := w.holds(w.host); len(holds) > 0 {
 		t.Errorf("the host is left with the holds %v", holds)
+	}
+}
+
+// The leader of a shard is revoked under load, and runs on as a thief's would.
+func TestRevokingANode(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t, 3)
+	w := enter(t, cluster)
+	node := cluster.Nodes()[2]
+	renew := func() *bearer {
+		own := w.issue(certs.Order{Role: certs.Node, Name: "127.0.0.1"})
+		node.Stop()
+		w.reconfigure(node, func(c *config.Node) { c.Credential = own.path })
+		w.restart(node)
+		return own
+	}
+	stolen := renew()
+	eventually(w, "the node leads a shard", func() bool { return slices.Contains(w.topology().Leaders, node.URL) })
+	var l load
+	stop := l.start(w, w.publishOnEveryShard())
+	l.waitForProgress(w, "at first")
+
+	w.revoke(stolen)
+	honest := api.NewAdminServiceClient(w.issue(certs.Order{Role: certs.Admin, Name: "root"}).http, cluster.Nodes()[0].URL)
+	eventually(w, "the others lead every shard, and do not call it", func() bool {
+		status, err := honest.GetStatus(w.ctx, &api.GetStatusRequest{})
+		return err == nil &&
+			slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Url == node.URL && strings.Contains(n.Error, "is revoked") }) &&
+			!slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return s.Leader == node.URL || s.Error != "" })
+	})
+	l.waitForProgress(w, "with a node revoked")
+	for _, path := range []string{"/cluster/report", "/cluster/raft/0", "/metrics"} {
+		_, text := w.ask(stolen.http, "GET", cluster.Nodes()[0].URL+path, "")
+		w.wantText(text, "is revoked")
+	}
+
+	renew()
+	cluster.Nodes()[0].Kill()
+	l.waitForProgress(w, "with the node back under a new credential")
+	stop()
+	for _, s := range l.kept {
+		w.restore(s)
 	}
 }

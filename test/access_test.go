@@ -382,7 +382,7 @@ func secureCLI(c *cast) {
 	snapshot := c.run(push, 0)
 	c.cli(6, "snapshot", "delete", snapshot, "--yes", "--credential", path)
 	c.cli(6, "certs", "revoke", id, "--yes", "--credential", path)
-	c.cli(2, "certs", "revoke", "node-"+strings.TrimPrefix(id, "host-"), "--yes")
+	c.cli(2, "certs", "revoke", "wizard-"+strings.TrimPrefix(id, "host-"), "--yes")
 
 	user := c.issue(certs.Order{Role: certs.User, Name: "ada", Namespaces: []string{"default"}})
 	as := func(code int, command string) string {

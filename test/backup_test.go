@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -238,4 +239,92 @@ func TestScheduledBackupsAndASecondRestore(t *testing.T) {
 	w.check(os.RemoveAll(node.Dir))
 	w.check(os.Rename(node.Dir+".old", node.Dir))
 	w.wantText(w.cli(1, "serve", "--config", node.Config), "must stay off")
+}
+
+func (w *world) reconfigure(node *local.Process, change func(*config.Node)) {
+	w.Helper()
+	c, err := config.Load(node.Config)
+	w.check(err)
+	change(&c)
+	w.check(c.Save(node.Config))
+}
+
+func TestOldBackupsArePruned(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB, c.BackupEvery, c.BackupKeep = 32, time.Second, 2
+	}}))
+	node, kept := w.cluster.Nodes()[0], w.publishOnEveryShard()
+	list := func() []string { return strings.Fields(w.cli(0, "backup", "list", "--config", node.Config)) }
+	outlive := func(id string) {
+		eventually(w, "three later backups are there", func() bool { return slices.Index(list(), id) < len(list())-3 })
+	}
+	w.cli(0, "gc", "pause")
+	w.check(w.backUp(1)) // and never completed
+	origin := w.cli(0, "backup", "take")
+	outlive(origin)
+	w.restoreFrom(origin)
+	w.cli(0, "fsck")
+	later := w.cli(0, "backup", "take")
+	outlive(later)
+	w.expect(slices.Contains(list(), later), "a backup to be deleted before the restore was accepted")
+
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	eventually(w, "two are left, and the one that was restored", func() bool {
+		parts, _ := filepath.Glob(objectPath(w.store, "tidemark/*/backups/2*/1.manifest"))
+		return len(list()) == 3 && len(parts) == 3
+	})
+	w.expect(list()[0] == origin, list())
+	if age := time.Since(time.Unix(int64(w.metrics()["tidemark_backup_timestamp_seconds"]), 0)); age.Abs() > patience {
+		t.Errorf("the metric says that the newest backup is %v old", age)
+	}
+
+	// A new shard needs that one, and the newest is whole.
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) { c.Shards, c.BackupKeep = 3, 0 })
+	w.restart(node)
+	w.restoreFrom(slices.Max(list()))
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	for _, s := range kept {
+		w.restore(s)
+	}
+}
+
+// This follows docs/security.md.
+func TestFromHTTPToTLS(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	node, kept, held, dir := w.cluster.Nodes()[0], w.publishOnEveryShard(), w.publish("", 1), t.TempDir()
+	hold := w.pin(held.Id)
+	w.delete(held)
+	id := w.cli(0, "backup", "take")
+	node.Stop()
+
+	w.cli(0, "certs", "init", "--dir", dir)
+	w.cli(0, "certs", "issue", "node", "127.0.0.1", "--dir", dir)
+	w.cli(0, "certs", "issue", "admin", "root", "--dir", dir)
+	url, admin := "https://"+node.Listen, filepath.Join(dir, "admin-root.pem")
+	w.reconfigure(node, func(c *config.Node) {
+		c.URL, c.Founders, c.Credential = url, []string{url}, filepath.Join(dir, "node-127.0.0.1.pem")
+	})
+	w.wantText(w.cli(1, "serve", "--config", node.Config), "From http to TLS")
+
+	w.reconfigure(node, func(c *config.Node) { c.Dir = t.TempDir() })
+	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes")
+	w.check(node.Start())
+	defer node.Stop()
+	w.cli(0, "fsck", "--node", url, "--credential", admin)
+	w.cli(0, "gc", "resume", "--restored", "--yes", "--node", url, "--credential", admin)
+	sdk, err := client.New(client.Config{Nodes: []string{url}, Credential: admin})
+	w.check(err)
+	w.check(w.sdk.Close(w.ctx))
+	w.sdk = sdk
+	w.host = w.register(t.Name(), "first")
+	w.waitForMarks()
+	w.expect(slices.Equal(w.holds(w.host), []string{hold.ID()}), w.holds(w.host))
+	w.wantStored(held)
+	for _, s := range kept {
+		w.restore(s)
+	}
 }

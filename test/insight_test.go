@@ -30,6 +30,7 @@ func startWatched(t *testing.T, shards int) *local.Cluster {
 	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB, c.Testing.Filler = 32, true
 		c.Hosts.SuspectAfter, c.Collector.MarkRest = 2*time.Second, time.Hour
+		c.BackupEvery = time.Hour
 	}})
 }
 

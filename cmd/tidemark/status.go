@@ -47,10 +47,11 @@ replica that is not ready, a paused collector or a silent host. If there is any,
 
 func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 	r.row("")
-	r.row("NODE", "VERSION", "REPLICAS READY", "LAG")
+	r.row("NODE", "ZONE", "DUTY", "VERSION", "REPLICAS READY", "LAG")
 	for _, n := range nodes {
+		zone, duty := cmp.Or(n.Zone, "-"), cmp.Or(n.Duty, "in service")
 		if n.Error != "" {
-			r.row(n.Url, "no answer", "-", "-")
+			r.row(n.Url, zone, duty, "no answer", "-", "-")
 			troubles = append(troubles, fmt.Errorf("node %s: %s", n.Url, n.Error))
 			continue
 		}
@@ -62,7 +63,7 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 				troubles = append(troubles, fmt.Errorf("shard %d on %s: %s", replica.Shard, n.Url, cmp.Or(replica.Why, "it is catching up")))
 			}
 		}
-		r.row(n.Url, n.Version, fmt.Sprintf("%d of %d", ready, len(n.Replicas)), lag)
+		r.row(n.Url, zone, duty, n.Version, fmt.Sprintf("%d of %d", ready, len(n.Replicas)), lag)
 	}
 	return troubles
 }

@@ -4,7 +4,9 @@ package access
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -40,6 +42,13 @@ func New(catalog Catalog, bucket Bucket, dir string, log *slog.Logger) *Guard {
 	return &Guard{catalog: catalog, hosts: newHosts(catalog), revoked: openRevocations(bucket, dir), log: log}
 }
 
+// Start asks the bucket once, so that a node's first calls are not refused for
+// want of the list. Run reports a failure.
+func (g *Guard) Start(ctx context.Context) { _, _ = g.revoked.refresh(ctx) }
+
+// Vet says why another node is not to be called.
+func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
+
 // Run keeps the guard's knowledge fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
 	chore.Run(ctx, g.log, []chore.Chore{
@@ -73,7 +82,15 @@ func rolesFor(req *http.Request) []certs.Role {
 	return admins
 }
 
-type identityKey struct{}
+type (
+	identityKey struct{}
+	connKey     struct{}
+)
+
+// ConnContext is for the http.Server whose handler Protect wraps.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, c.(*tls.Conn).NetConn())
+}
 
 // Protect wraps everything that the node serves.
 func (g *Guard) Protect(next http.Handler) http.Handler {
@@ -86,6 +103,8 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		}
 		if who == nil || who.Role != certs.Node {
 			req.Header.Del(FromHeader)
+		} else if req.Header.Get("Upgrade") != "" { // Raft's messages are not checked one by one
+			defer g.revoked.closeWith(who.ID, req.Context().Value(connKey{}).(net.Conn))()
 		}
 		if roles := rolesFor(req); roles != nil {
 			err := g.authenticate(who)
@@ -131,24 +150,25 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 	if who == nil {
 		return api.Errorf(api.Unauthenticated, "this node wants a credential; `tidemark certs issue` makes one")
 	}
+	refusal := api.Unauthenticated
 	if who.Role == certs.Node {
-		return nil
+		refusal = api.Unavailable // it would relay a final refusal to a client who has done nothing wrong
 	}
 	switch revoked, known := g.revoked.has(who.ID); {
 	case !known:
 		return api.Errorf(api.Unavailable, "this node has yet to read which credentials are revoked; try again")
 	case revoked:
-		return api.Errorf(api.Unauthenticated, "the credential %s is revoked; ask an admin for another", who.ID)
+		return api.Errorf(refusal, "the credential %s is revoked; ask an admin for another", who.ID)
 	case time.Now().After(who.Expires):
-		return api.Errorf(api.Unauthenticated, "the credential %s has expired; ask an admin for another", who.ID)
+		return api.Errorf(refusal, "the credential %s has expired; ask an admin for another", who.ID)
 	}
 	return nil
 }
 
 // Revoke implements api.AccessServiceHandler.
 func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	if !certs.Revocable(req.Credential) {
-		return nil, api.Errorf(api.InvalidArgument, "credential: give the ID of a host's, a user's or an admin's; the authority's %s lists them", certs.IssuedFile)
+	if !certs.IsID(req.Credential) {
+		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s lists them", certs.IssuedFile)
 	}
 	by := identity(ctx)
 	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {

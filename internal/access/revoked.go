@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -39,6 +40,8 @@ type revocations struct {
 	mu     sync.Mutex
 	onDisk bool // the file has all of set
 	usable bool // set has all of some listing
+
+	streams sync.Map // io.Closer → the ID of its credential
 }
 
 func openRevocations(bucket Bucket, dir string) *revocations {
@@ -63,6 +66,12 @@ func fileOf(credentials []string) string {
 func (r *revocations) has(id string) (revoked, known bool) {
 	known = r.known.Load() // first, because it is set last
 	return (*r.set.Load())[id], known
+}
+
+// closeWith closes a stream if its credential is revoked later.
+func (r *revocations) closeWith(id string, stream io.Closer) (stop func()) {
+	r.streams.Store(stream, id)
+	return func() { r.streams.Delete(stream) }
 }
 
 func (r *revocations) list() []string { return slices.Sorted(maps.Keys(*r.set.Load())) }
@@ -96,7 +105,13 @@ func (r *revocations) merge(credentials []string) error {
 		r.onDisk = r.onDisk && set[id]
 		set[id] = true
 	}
-	if r.set.Store(&set); r.onDisk || !r.usable {
+	r.set.Store(&set)
+	for stream, id := range r.streams.Range {
+		if set[id.(string)] {
+			stream.(io.Closer).Close()
+		}
+	}
+	if r.onDisk || !r.usable {
 		return nil
 	}
 	err := renameio.WriteFile(r.path, []byte(fileOf(r.list())), 0o600)

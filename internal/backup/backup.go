@@ -16,8 +16,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +28,13 @@ import (
 
 // A backup's ID is the time at which it began.
 const idFormat = "20060102T150405.000Z"
+
+func began(id string) time.Time {
+	t, _ := time.Parse(idFormat, id) // see validID
+	return t
+}
+
+func validID(id string) bool { return began(id).Format(idFormat) == id }
 
 // atOnce is how many shards are worked on side by side.
 const atOnce = 4
@@ -55,17 +60,20 @@ type part struct {
 	LastKey []byte `json:"last_key"`
 }
 
-const donePrefix = "backups/done/"
+const (
+	prefix     = store.BackupPrefix
+	donePrefix = prefix + "done/"
+)
 
 func manifestName(id string, shard ids.Shard) string {
 	if shard == 0 {
 		return donePrefix + id
 	}
-	return fmt.Sprintf("backups/%s/%d.manifest", id, shard)
+	return fmt.Sprintf("%s%s/%d.manifest", prefix, id, shard)
 }
 
 func partName(id string, shard ids.Shard, p part) string {
-	return fmt.Sprintf("backups/%s/%d/%s", id, shard, p.SHA256)
+	return fmt.Sprintf("%s%s/%d/%s", prefix, id, shard, p.SHA256)
 }
 
 // ReadManifest fails with store.ErrMissing if the backup lacks that shard.
@@ -109,44 +117,6 @@ func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint
 		})
 	}
 	return group.Wait()
-}
-
-// A Schedule takes a backup whenever the bucket has no recent one, so it needs
-// no memory across failovers.
-type Schedule struct {
-	Every  time.Duration
-	Store  Store
-	Admin  api.AdminServiceClient
-	Shards func() int
-	Log    *slog.Logger
-}
-
-// Run works until ctx ends.
-func (s Schedule) Run(ctx context.Context) {
-	for rest := time.Second; clock.Sleep(ctx, rest); rest = max(s.Every/20, time.Second) {
-		if err := s.takeIfDue(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Error("the scheduled backup failed, and will be tried again", "error", err)
-		}
-	}
-}
-
-func (s Schedule) takeIfDue(ctx context.Context) error {
-	listing, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	done, err := List(listing, s.Store)
-	// One from the future, by a wild clock, must not put off all the others.
-	recent := func(id string) bool {
-		began, _ := time.Parse(idFormat, id)
-		return time.Since(began).Abs() < s.Every
-	}
-	if err != nil || slices.ContainsFunc(done, recent) {
-		return err
-	}
-	id, _, err := Take(ctx, s.Admin, s.Shards())
-	if err == nil {
-		s.Log.Info("backed up the catalog", "backup", id)
-	}
-	return err
 }
 
 // storePatience bounds one request to the store.

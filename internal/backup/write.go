@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -56,7 +55,7 @@ type Shard struct {
 
 // BackUpShard copies the rows from one moment, while the shard serves.
 func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
-	if began, err := time.Parse(idFormat, req.Backup); err != nil || began.Format(idFormat) != req.Backup {
+	if !validID(req.Backup) {
 		return nil, api.Errorf(api.InvalidArgument, "backup: give the present time in UTC, like %s", idFormat)
 	}
 	ctx, cancel := context.WithCancel(ctx)

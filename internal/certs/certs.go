@@ -37,10 +37,10 @@ const serialSize = 10
 // RenewWithin is how long before its end a credential is worth a warning.
 const RenewWithin = 30 * 24 * time.Hour
 
-var idForm = regexp.MustCompile(`^(host|user|admin)-[0-9a-f]{20}$`)
+var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
 
-// Revocable reports whether id is the ID of a credential that is not a node's.
-func Revocable(id string) bool { return idForm.MatchString(id) }
+// IsID reports whether id has the form of a credential's ID.
+func IsID(id string) bool { return idForm.MatchString(id) }
 
 // IdentityOf reads a certificate. It does not verify it.
 func IdentityOf(c *x509.Certificate) *Identity {
@@ -55,6 +55,9 @@ func IdentityOf(c *x509.Certificate) *Identity {
 // A Credential proves an identity, and knows which authority to trust.
 type Credential struct {
 	*Identity
+	// Vet may refuse a node that the bearer calls. Set it before the first call.
+	Vet func(*Identity) error
+
 	own       tls.Certificate
 	authority *x509.CertPool
 }
@@ -107,7 +110,15 @@ func (c *Credential) ClientTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.own}, RootCAs: c.authority}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.own}, RootCAs: c.authority,
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if c.Vet == nil {
+				return nil
+			}
+			return c.Vet(IdentityOf(s.PeerCertificates[0]))
+		},
+	}
 }
 
 // ServerTLS lets in a client with no certificate too, so that it can ask for

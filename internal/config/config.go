@@ -41,6 +41,8 @@ type Node struct {
 
 	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
 	BackupEvery time.Duration `toml:"backup_every,omitzero"`
+	// BackupKeep is how many backups the schedule leaves; 0 is all.
+	BackupKeep int `toml:"backup_keep,omitzero"`
 
 	// Engine is what stores and replicates the catalog. It never changes.
 	Engine   string   `toml:"engine"`
@@ -185,6 +187,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf(`replace_after: use a duration of "1s" or more`)
 	case n.BackupEvery != 0 && n.BackupEvery < time.Second:
 		return fmt.Errorf(`backup_every: use a duration such as "6h", or leave it out`)
+	case n.BackupKeep != 0 && (n.BackupKeep < 2 || n.BackupEvery == 0):
+		return fmt.Errorf("backup_keep: use 2 or more, together with backup_every, or leave it out")
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:

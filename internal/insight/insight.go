@@ -63,6 +63,10 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 		})
 	}
 	wg.Wait()
+	view := o.view() // it knows the silent nodes too
+	for _, n := range status.Nodes {
+		n.Zone, n.Duty = view.Nodes[n.Url].Zone, string(view.Nodes[n.Url].Duty)
+	}
 	return status, nil
 }
 

@@ -14,11 +14,15 @@ import (
 
 // Describe says how this node is doing.
 func (o *Observer) Describe() *api.NodeStatus {
-	node := &api.NodeStatus{Url: o.URL, Version: version.String(), Grants: grants(o.Latency)}
+	return &api.NodeStatus{Url: o.URL, Version: version.String(), Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL)}
+}
+
+// view is empty with an engine that keeps no replicas on the nodes.
+func (o *Observer) view() cluster.View {
 	if replicated, ok := o.Engine.(interface{ View() cluster.View }); ok {
-		node.Replicas = replicas(replicated.View(), o.URL)
+		return replicated.View()
 	}
-	return node
+	return cluster.View{}
 }
 
 // replicas describes only the node's own. The others' reports are older than

@@ -55,8 +55,11 @@ func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *se
 		PartSize: backup.PartSize, Epoch: ctx, Walk: local.Collector.Walk,
 	}
 	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {
+		local.Schedule = &backup.Schedule{
+			Every: every, Keep: n.config.BackupKeep, Store: n.layers, Admin: n.router.Admin(), Shards: n.engine.Shards, Log: n.log,
+		}
 		group.Go(func() error {
-			backup.Schedule{Every: every, Store: n.layers, Admin: n.router.Admin(), Shards: n.engine.Shards, Log: n.log}.Run(ctx)
+			local.Schedule.Run(ctx)
 			return nil
 		})
 	}

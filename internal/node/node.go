@@ -71,6 +71,8 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	if n.credential != nil {
 		n.guard = access.New(n.router.Catalog(), n.layers, c.Dir, log)
+		n.credential.Vet = n.guard.Vet
+		n.guard.Start(ctx)
 	}
 	n.router.Mount(mux, rejoined, n.guard)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())

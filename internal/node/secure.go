@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/certs"
 )
 
@@ -29,7 +30,7 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 	if n.credential == nil {
 		return s.Serve
 	}
-	s.Handler, s.TLSConfig = n.guard.Protect(s.Handler), n.credential.ServerTLS()
+	s.Handler, s.ConnContext, s.TLSConfig = n.guard.Protect(s.Handler), access.ConnContext, n.credential.ServerTLS()
 	s.ErrorLog = slog.NewLogLogger(n.log.Handler(), slog.LevelWarn) // failed handshakes
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)

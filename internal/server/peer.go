@@ -37,11 +37,11 @@ func newPeerClient(self string, own *certs.Credential) *peerClient {
 	return &peerClient{
 		self:    self,
 		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout, DisableKeepAlives: true}},
-		calls: http.Client{Transport: &http.Transport{
+		calls: http.Client{Transport: socket.Verifying(&http.Transport{
 			Protocols: &protocols, DialContext: dial, DisableCompression: true,
 			TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
-		}},
+		})},
 	}
 }
 

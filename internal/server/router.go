@@ -41,7 +41,8 @@ type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
 	Backup    *backup.Shard
-	Watch     *watch.Watch // only on shard 0
+	Watch     *watch.Watch     // only on shard 0
+	Schedule  *backup.Schedule // likewise, if there is one
 }
 
 // A Router knows where each shard is.

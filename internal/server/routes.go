@@ -180,7 +180,11 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 
 // GetCollector says how the shard's collector is doing.
 func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
-	return l.Collector.Status(ctx)
+	status, err := l.Collector.Status(ctx)
+	if err == nil && l.Schedule != nil {
+		status.BackupEveryMs, status.BackupUnixMs = l.Schedule.Every.Milliseconds(), l.Schedule.Newest()
+	}
+	return status, err
 }
 
 // DryRunMark says what the shard's collector would reclaim.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -108,7 +109,7 @@ func (l *Layers) HasObjects(ctx context.Context, shard ids.Shard) (bool, error) 
 }
 
 // The repository's own objects are in the first bucket, out of the collector's
-// sight. Tidemark never overwrites or deletes one.
+// sight. Tidemark never overwrites one, and deletes only old backups.
 func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
 
 // CreateOwn stores one of the repository's own objects, unless it exists (ErrExists).
@@ -129,6 +130,27 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 // ListOwn returns what follows a prefix in the names that have it, in order.
 func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]string, error) {
 	return l.under(ctx, l.ownKey(prefix))
+}
+
+// BackupPrefix starts the names of those that belong to backups.
+const BackupPrefix = "backups/"
+
+// DeleteBackups deletes objects by what follows BackupPrefix in their names,
+// unless the repository has passed to another cluster.
+func (l *Layers) DeleteBackups(ctx context.Context, names []string) error {
+	for some := range slices.Chunk(names, 1000) {
+		if err := l.CheckGeneration(ctx); err != nil {
+			return err
+		}
+		var keys []string
+		for _, name := range some {
+			keys = append(keys, l.ownKey(BackupPrefix+name))
+		}
+		if err := cmp.Or(l.buckets[0].Delete(ctx, keys)...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Layers) under(ctx context.Context, prefix string) (names []string, err error) {

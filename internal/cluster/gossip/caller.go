@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/socket"
 )
 
 const (
@@ -43,7 +44,7 @@ func CallerOf(r *http.Request) Caller {
 // NewHTTP returns a client that speaks HTTP/1.1, so a call that times out takes
 // its stalled connection with it.
 func NewHTTP(c *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, TLSClientConfig: c, TLSHandshakeTimeout: 3 * time.Second}}
+	return &http.Client{Transport: socket.Verifying(&http.Transport{MaxIdleConnsPerHost: 8, TLSClientConfig: c, TLSHandshakeTimeout: 3 * time.Second})}
 }
 
 var anonymous = NewHTTP(nil)

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/cluster"
@@ -41,6 +42,9 @@ func (p *Peers) recall() error {
 	if line, _, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(seal(line), data) || json.Unmarshal(line, &m) != nil {
 		p.opts.Log.Warn("ignoring a damaged file; the logs and the other nodes have the same facts", "file", p.opts.File)
 		return nil
+	}
+	if m.Self.URL == strings.Replace(p.opts.Self.URL, "https://", "http://", 1) && m.Self.URL != p.opts.Self.URL {
+		return fmt.Errorf("url: this node was founded as %s, and a URL is a node's name; keep its dir, put the config back, and follow \"From http to TLS\" in docs/security.md", m.Self.URL)
 	}
 	if m.Self.URL != p.opts.Self.URL || m.Self.Repository != p.opts.Self.Repository {
 		return fmt.Errorf("%s belongs to the node %s of repository %s; use that url and bucket, or an empty dir",

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
+)
+
+// An Archive is a Store whose backups can be deleted.
+type Archive interface {
+	Source
+	DeleteBackups(ctx context.Context, names []string) error
+}
+
+// A Schedule takes a backup whenever the bucket has no recent one, so it needs
+// no memory across failovers.
+type Schedule struct {
+	Every  time.Duration
+	Keep   int // how many; 0 is all
+	Store  Archive
+	Admin  api.AdminServiceClient
+	Shards func() int
+	Log    *slog.Logger
+
+	newest atomic.Int64
+}
+
+// Newest returns when the latest backup that it has seen began, in Unix
+// milliseconds, or 0.
+func (s *Schedule) Newest() int64 { return s.newest.Load() }
+
+// Run works until ctx ends.
+func (s *Schedule) Run(ctx context.Context) {
+	for rest := time.Second; clock.Sleep(ctx, rest); rest = max(s.Every/20, time.Second) {
+		if err := s.takeIfDue(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Error("the backup schedule has failed, and will try again", "error", err)
+		}
+	}
+}
+
+func (s *Schedule) takeIfDue(ctx context.Context) error {
+	listing, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	done, err := List(listing, s.Store)
+	if err != nil {
+		return err
+	}
+	// One from the future, by a wild clock, must neither put off the others nor push them out.
+	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || time.Until(began(id)) > s.Every })
+	if len(done) > 0 {
+		newest := began(done[len(done)-1])
+		if s.newest.Store(newest.UnixMilli()); time.Since(newest) < s.Every {
+			return nil
+		}
+	}
+	id, _, err := Take(ctx, s.Admin, s.Shards())
+	if err != nil {
+		return err
+	}
+	s.newest.Store(began(id).UnixMilli())
+	s.Log.Info("backed up the catalog", "backup", id)
+	if done = append(done, id); s.Keep == 0 || len(done) <= s.Keep {
+		return nil
+	}
+	return s.prune(ctx, done[len(done)-s.Keep])
+}
+
+// prune deletes the backups that began before one, and the remains of those that failed.
+func (s *Schedule) prune(ctx context.Context, before string) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*storePatience)
+	defer cancel()
+	// After an alarm or a restore, the operator may want an old one.
+	for shard := range uint32(s.Shards()) {
+		if c, err := s.Admin.GetCollector(ctx, &api.GetCollectorRequest{Shard: shard}); err != nil || c.Paused != "" {
+			return err
+		}
+	}
+	// Every shard that a restored cluster adds reads the backup that it came from.
+	origin := ""
+	if s.Store.Generation() > 0 {
+		var err error
+		if origin, err = s.Store.RestoredFrom(ctx); err != nil {
+			return err
+		}
+	}
+	// The marks go first, so that a backup that is listed is whole.
+	for _, under := range []string{donePrefix, prefix} {
+		names, err := s.Store.ListOwn(ctx, under)
+		if err != nil {
+			return err
+		}
+		var old []string
+		for _, name := range names {
+			if id, _, _ := strings.Cut(name, "/"); validID(id) && id < before && id != origin {
+				old = append(old, strings.TrimPrefix(under, prefix)+name)
+			}
+		}
+		if err := s.Store.DeleteBackups(ctx, old); err != nil {
+			return err
+		}
+	}
+	return nil
+}
