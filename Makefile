@@ -86,7 +86,7 @@ SCHEDULES := 1000000
 simulate: ## Simulate a million schedules; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
 
-# Nine shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
+# Ten shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=
 TORTURE_2 := --spares 2
 TORTURE_3 := --nodes 5 --replicas 5
@@ -96,8 +96,9 @@ TORTURE_6 := --full-mark-only --token-window 10s
 TORTURE_7 := --shards 2 --more-shards 4 --stores 3 --spares 1
 TORTURE_8 := --engine postgres --spares 1 --more-shards 2
 TORTURE_9 := --spares 2 --rebuild-kib 256
+TORTURE_10 := --secure --spares 1
 
-torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9) ## Break clusters under load for over an hour, and check every promise
+torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10) ## Break clusters under load for over an hour, and check every promise
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)

@@ -72,6 +72,7 @@ The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 	flags.DurationVar(&o.TokenWindow, "token-window", o.TokenWindow, "the nodes' token window; with --cluster it is checked only if stated")
 	flags.BoolVar(&o.FullMarkOnly, "full-mark-only", false, "turn the incremental mark off")
 	flags.IntVar(&o.RebuildKiB, "rebuild-kib", 0, "keep logs short, and send rebuilds at this many KiB a second from each node")
+	flags.BoolVar(&o.Secure, "secure", false, "use TLS and credentials")
 	flags.StringVar(&given, "cluster", "", "use the cluster in this cluster.json, and make no faults")
 	flags.StringVar(&judge, "judge", "", "only check the record in this run's directory again")
 	root.AddCommand(cmd)

@@ -9,8 +9,16 @@ import (
 	"github.com/tidemark/tidemark/internal/certs"
 )
 
+const authorityName = "certs"
+
 // Authority returns the directory of a secure cluster's authority.
-func (c *Cluster) Authority() string { return filepath.Join(c.options.Dir, "certs") }
+func (c *Cluster) Authority() string { return filepath.Join(c.options.Dir, authorityName) }
+
+// Credential returns the file of the nodes or of the admin, for the secure cluster
+// in a directory. It is there by the time that Options.Front sees a node.
+func Credential(dir string, role certs.Role) string {
+	return filepath.Join(dir, authorityName, string(role)+".pem")
+}
 
 // Admin returns the path of an admin's credential, or "" if the cluster needs none.
 func (c *Cluster) Admin() string {
@@ -21,7 +29,7 @@ func (c *Cluster) Admin() string {
 }
 
 func (c *Cluster) credential(role certs.Role) string {
-	return filepath.Join(c.Authority(), string(role)+".pem")
+	return Credential(c.options.Dir, role)
 }
 
 // prepareCredentials makes those that are missing. The nodes share an address,

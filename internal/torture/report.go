@@ -120,6 +120,9 @@ func (o Options) command() string {
 	if o.FullMarkOnly {
 		line += " --full-mark-only"
 	}
+	if o.Secure {
+		line += " --secure"
+	}
 	if len(o.Kinds) > 0 {
 		line += " --faults " + strings.Join(o.Kinds, ",")
 	}

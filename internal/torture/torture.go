@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -55,7 +56,7 @@ type Options struct {
 	Binary                string
 	Engine                string
 	Nodes, Shards, Stores int
-	FullMarkOnly          bool
+	FullMarkOnly, Secure  bool
 	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
 	RebuildKiB int
 }
@@ -73,11 +74,12 @@ func Defaults() Options {
 	}
 }
 
-// A run is a cluster under load. With a given cluster, the last three are nil.
+// A run is a cluster under load. With a given cluster, the last four are nil.
 type run struct {
 	Options
 	record   *history.Recorder
 	users    *workload.Workload
+	admin    *certs.Credential // if it is secure
 	network  *proxy.Network
 	cluster  *local.Cluster
 	injector *faults.Injector
@@ -125,13 +127,13 @@ func (r *run) start(ctx context.Context) (err error) {
 	if file == nil {
 		r.network = proxy.New(r.Seed, r.record)
 		r.cluster, err = local.Start(ctx, local.Options{Binary: r.Binary, Dir: filepath.Join(r.Dir, clusterName),
-			Nodes: r.Nodes, Shards: r.Shards, Stores: r.Stores, Engine: r.Engine, Configure: r.configure, Front: r.front})
+			Nodes: r.Nodes, Shards: r.Shards, Stores: r.Stores, Engine: r.Engine, Secure: r.Secure, Configure: r.configure, Front: r.front})
 		if err != nil {
 			return err
 		}
 		file = new(r.cluster.File())
 	}
-	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(),
+	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(), Credential: r.admin,
 		Setting: history.Setting{TokenWindow: r.TokenWindow, StoreWatched: r.Given == nil, Command: r.command()}}
 	for _, s := range file.Stores() {
 		users.Stores = append(users.Stores, s.Store)
@@ -155,6 +157,17 @@ func (r *run) front(name, address string) (string, error) {
 	if strings.HasPrefix(name, "store") {
 		// Local stores share their keys.
 		return r.network.FrontStore(name, address, func() config.Store { return r.cluster.Buckets()[0] })
+	}
+	if r.Secure && r.admin == nil {
+		dir := filepath.Join(r.Dir, clusterName)
+		node, err := certs.Load(local.Credential(dir, certs.Node))
+		if err == nil {
+			r.admin, err = certs.Load(local.Credential(dir, certs.Admin))
+		}
+		if err != nil {
+			return "", err
+		}
+		r.network.Secure(node, r.admin)
 	}
 	return r.network.FrontNode(name, address)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -22,11 +23,12 @@ type report struct {
 func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Listen+"/cluster/status", nil)
+	scheme, _, _ := strings.Cut(n.URL, ":")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Listen+"/cluster/status", nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := in.users.HTTP().Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ const fromHeader = "Tidemark-From"
 
 // FrontNode puts a proxy before the node at an address, and returns its URL.
 func (n *Network) FrontNode(name, address string) (string, error) {
-	return n.serve(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return n.serve(name, n.serverTLS, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.mu.Lock()
 		from, ok := n.names[r.Header.Get(fromHeader)]
 		n.mu.Unlock()
@@ -25,7 +25,7 @@ func (n *Network) FrontNode(name, address string) (string, error) {
 		if r.Header.Get("Upgrade") != "" {
 			n.stream(w, r, from, name, address)
 		} else {
-			n.call(r.Context(), receive(r, address), from, name).writeTo(w)
+			n.call(r.Context(), n.legFrom(from).receive(r, address), from, name).writeTo(w)
 		}
 	}))
 }
@@ -69,7 +69,7 @@ func (n *Network) stream(w http.ResponseWriter, r *http.Request, from, to, addre
 	if !n.pass(r.Context(), from, to) {
 		hangUp()
 	}
-	far, err := net.DialTimeout("tcp", address, lateTimeout)
+	far, err := n.legFrom(from).dial(address)
 	if err != nil {
 		hangUp()
 	}

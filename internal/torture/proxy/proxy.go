@@ -5,6 +5,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"log"
 	"maps"
@@ -24,8 +25,9 @@ const lateTimeout = 10 * time.Second
 // A Network is all the proxies of one cluster, and the faults now in force.
 type Network struct {
 	record *history.Recorder
-	plain  *http.Transport
-	h2c    *http.Transport
+	// These are the legs to a store, and to a node for a client and for another node.
+	toStore, asClient, asNode *leg
+	serverTLS                 *tls.Config
 
 	// healed is closed by Heal, and late counts the requests still held back.
 	healed chan struct{}
@@ -42,12 +44,10 @@ type Network struct {
 
 // New returns a network with no proxies and no faults.
 func New(seed uint64, record *history.Recorder) *Network {
-	h2c := new(http.Protocols)
-	h2c.SetUnencryptedHTTP2(true)
+	plain := newLeg(nil)
 	return &Network{
 		record:  record,
-		plain:   &http.Transport{MaxIdleConnsPerHost: 512, DisableCompression: true},
-		h2c:     &http.Transport{Protocols: h2c, DisableCompression: true},
+		toStore: plain, asClient: plain, asNode: plain,
 		healed:  make(chan struct{}),
 		random:  rand.New(rand.NewPCG(seed, 0)),
 		names:   map[string]string{},
@@ -145,8 +145,10 @@ func (n *Network) Close() {
 	for _, s := range n.servers {
 		s.Close()
 	}
-	n.plain.CloseIdleConnections()
-	n.h2c.CloseIdleConnections()
+	for _, l := range []*leg{n.toStore, n.asClient, n.asNode} {
+		l.http1.CloseIdleConnections()
+		l.http2.CloseIdleConnections()
+	}
 }
 
 // befalls draws whether a mishap happens now, and with what delay.
@@ -211,7 +213,7 @@ func (n *Network) later(delay time.Duration, deliver func(context.Context)) {
 	}
 }
 
-func (n *Network) serve(name string, handler http.Handler) (string, error) {
+func (n *Network) serve(name string, secure *tls.Config, handler http.Handler) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -219,7 +221,11 @@ func (n *Network) serve(name string, handler http.Handler) (string, error) {
 	server := &http.Server{Handler: handler, Protocols: new(http.Protocols), ErrorLog: log.New(io.Discard, "", 0)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	url := "http://" + listener.Addr().String()
+	server.Protocols.SetHTTP2(true)
+	url := scheme(secure) + "://" + listener.Addr().String()
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
 	n.change(func() { n.names[url], n.servers = name, append(n.servers, server) })
 	go server.Serve(listener)
 	return url, nil
@@ -229,6 +235,7 @@ func (n *Network) serve(name string, handler http.Handler) (string, error) {
 type message struct {
 	*http.Request
 	body []byte
+	leg  *leg
 }
 
 type reply struct {
@@ -237,14 +244,14 @@ type reply struct {
 	body   []byte
 }
 
-func receive(r *http.Request, backend string) message {
+func (l *leg) receive(r *http.Request, backend string) message {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		hangUp()
 	}
 	out := r.Clone(context.Background()) // keeps Host, which the store's signatures cover
-	out.URL.Scheme, out.URL.Host, out.RequestURI, out.TransferEncoding = "http", backend, "", nil
-	return message{out, body}
+	out.URL.Scheme, out.URL.Host, out.RequestURI, out.TransferEncoding = scheme(l.tls), backend, "", nil
+	return message{out, body, l}
 }
 
 // send returns nil if no whole reply came.
@@ -254,9 +261,9 @@ func (n *Network) send(ctx context.Context, m message) *reply {
 	if len(m.body) > 0 {
 		r.Body = io.NopCloser(bytes.NewReader(m.body))
 	}
-	transport := n.plain
+	transport := m.leg.http1
 	if m.ProtoMajor == 2 {
-		transport = n.h2c
+		transport = m.leg.http2
 	}
 	response, err := transport.RoundTrip(r)
 	if err != nil {

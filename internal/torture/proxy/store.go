@@ -31,11 +31,11 @@ type store struct {
 // FrontStore puts a proxy before the store at an address, and returns its
 // URL. The proxy records every DELETE.
 func (n *Network) FrontStore(name, address string, account func() config.Store) (string, error) {
-	return n.serve(name, store{n, address, account})
+	return n.serve(name, nil, store{n, address, account})
 }
 
 func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	m, query := receive(r, s.address), r.URL.Query()
+	m, query := s.toStore.receive(r, s.address), r.URL.Query()
 	_, key, _ := strings.Cut(r.URL.Path[1:], "/")
 	var answer *reply
 	switch {
@@ -214,5 +214,5 @@ func (s store) sign(m message) message {
 	if len(m.body) > 0 {
 		r.Header.Set("Content-Md5", base64.StdEncoding.EncodeToString(sum[:]))
 	}
-	return message{signer.SignV4(*r, account.AccessKey, account.SecretKey, "", cmp.Or(account.Region, "us-east-1")), m.body}
+	return message{signer.SignV4(*r, account.AccessKey, account.SecretKey, "", cmp.Or(account.Region, "us-east-1")), m.body, m.leg}
 }

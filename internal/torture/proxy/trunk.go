@@ -109,7 +109,7 @@ func (s *splice) alone(ctx context.Context, f frame) (frame, error) {
 	if !s.pass(ctx, s.from, s.to) {
 		return nil, net.ErrClosed
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", s.node.RemoteAddr().String())
+	conn, err := s.legFrom(s.from).dial(s.node.RemoteAddr().String())
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/torture/history"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
@@ -46,7 +47,7 @@ func (a Answer) Live() string {
 // A client sends each attempt to any node, leader or not, and records it.
 type client struct {
 	record *history.Recorder
-	// transports speak HTTP/1.1 and h2c.
+	// transports speak HTTP/1.1 and HTTP/2.
 	transports [2]*http.Client
 
 	mu     sync.Mutex
@@ -62,15 +63,19 @@ type node struct {
 	failed time.Time
 }
 
-func newClient(record *history.Recorder) *client {
-	h2c := new(http.Protocols)
-	h2c.SetUnencryptedHTTP2(true)
+func newClient(record *history.Recorder, as *certs.Credential) *client {
+	h2 := new(http.Protocols)
+	h2.SetHTTP2(true)
+	h2.SetUnencryptedHTTP2(true)
 	pings := &http.HTTP2Config{SendPingTimeout: attemptTimeout, PingTimeout: attemptTimeout}
 	return &client{record: record, trunks: map[string]*trunk.Client{}, transports: [2]*http.Client{
-		{Transport: &http.Transport{MaxIdleConnsPerHost: 512}},
-		{Transport: &http.Transport{Protocols: h2c, HTTP2: pings}},
+		{Transport: &http.Transport{MaxIdleConnsPerHost: 512, TLSClientConfig: as.ClientTLS()}},
+		{Transport: &http.Transport{Protocols: h2, HTTP2: pings, TLSClientConfig: as.ClientTLS()}},
 	}}
 }
+
+// HTTP returns a client that the nodes let in.
+func (c *client) HTTP() *http.Client { return c.transports[0] }
 
 // SetNodes says which nodes there are now.
 func (c *client) SetNodes(urls []string) {

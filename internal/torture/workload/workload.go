@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	Seed   uint64
 	Nodes  []string
 	Stores []config.Store
+	// Credential is an admin's, or nil.
+	Credential *certs.Credential
 	// Setting gets the repository's name and goes at the top of the record.
 	Setting history.Setting
 }
@@ -99,7 +102,7 @@ type Host struct {
 
 // New starts the record and gives each shard of a healthy cluster its anchor.
 func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, error) {
-	w := &Workload{client: newClient(record), seed: o.Seed, stopping: make(chan struct{}), layers: map[string]*Layer{}}
+	w := &Workload{client: newClient(record, o.Credential), seed: o.Seed, stopping: make(chan struct{}), layers: map[string]*Layer{}}
 	w.SetNodes(o.Nodes)
 	for _, s := range o.Stores {
 		b, err := openBucket(s)
