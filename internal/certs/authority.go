@@ -69,6 +69,8 @@ func (o Order) check() error {
 		return errors.New("name: give one with no slash and no space")
 	case (o.Role == User) != (len(o.Namespaces) > 0) || slices.Contains(o.Namespaces, ""):
 		return errors.New("namespace: give one or more for a user, and none for another role")
+	case strings.Contains(strings.Join(o.Namespaces, ""), "/"):
+		return errors.New("namespace: give none with a slash, because the names under a/b/ belong to the users of a")
 	}
 	return nil
 }
