@@ -95,7 +95,7 @@ TORTURE_5 := --nodes 4 --token-window 2m
 TORTURE_6 := --full-mark-only --token-window 10s
 TORTURE_7 := --shards 2 --more-shards 4 --stores 3 --spares 1
 TORTURE_8 := --engine postgres --spares 1 --more-shards 2
-TORTURE_9 := --spares 2 --rebuild-kib 256
+TORTURE_9 := --spares 2 --rebuild-kib 64 --patience 5m
 TORTURE_10 := --secure --spares 1
 
 torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10) ## Break clusters under load for over an hour, and check every promise

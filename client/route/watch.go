@@ -14,13 +14,13 @@ import (
 // repeating calls to a cluster that is merely slow makes it slower.
 const (
 	tick = 50 * time.Millisecond
-	// A node is probed when a call has waited this long, and at most this often.
+	// An attempt is looked at when it has waited this long. No election is quicker.
 	probeAfter = 250 * time.Millisecond
+	// A node is probed at most this often.
+	probeEvery = 100 * time.Millisecond
 	// A node is frozen when it has said nothing for this long since a probe,
 	// while another node has.
 	frozenAfter = 600 * time.Millisecond
-	// An attempt that was sent under an earlier leader gets this long.
-	deposedAfter = 500 * time.Millisecond
 	// With no evidence, an attempt gets this long. The next gets twice as long.
 	firstPatience = 4 * time.Second
 
@@ -85,7 +85,7 @@ func (r *Router) inspect(now time.Time) (stalled *node) {
 		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > frozenAfter:
 			n.down = true
 			a.cancel(errFrozen)
-		case age > deposedAfter && a.leader != nil && a.leader != r.leaders[a.shard]:
+		case a.leader != nil && a.leader != r.leaders[a.shard]:
 			a.cancel(errDeposed)
 		case age > a.patience:
 			a.cancel(errOverdue)
@@ -97,7 +97,7 @@ func (r *Router) inspect(now time.Time) (stalled *node) {
 // probe asks a node for the topology, which shows both that it is alive and
 // who leads.
 func (r *Router) probe(n *node, now time.Time) {
-	if n.probing || now.Sub(n.probed) < probeAfter {
+	if n.probing || now.Sub(n.probed) < probeEvery {
 		return
 	}
 	n.probing, n.probed = true, now

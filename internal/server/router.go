@@ -108,7 +108,8 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 		return nil, err
 	}
 	id, began := ids.Shard(to), time.Now()
-	for {
+	// A handover is over in a few milliseconds, and an election takes hundreds.
+	for pause := time.Millisecond; ; pause = min(pause+pause/2, lookAgain) {
 		var cause error = arbiter.ErrEnded
 		if local := c.local[id].Load(); local != nil {
 			reply, err := m.local(local, ctx, req)
@@ -126,7 +127,7 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 			}
 			cause = err
 		}
-		if c.relayed(ctx) || time.Since(began) > leaderWait || !clock.Sleep(ctx, lookAgain) {
+		if c.relayed(ctx) || time.Since(began) > leaderWait || !clock.Sleep(ctx, pause) {
 			return nil, api.Elsewhere("shard %d has no leader that this node can reach (%v); retry with the same token", id, cause)
 		}
 	}

@@ -145,6 +145,7 @@ func TestAPanicInDragonboatStopsOnlyItsReplica(t *testing.T) {
 	victim, bystander := n.engine.Load().running(0), n.engine.Load().running(1)
 	forger := wire.New(wire.Options{
 		Path: raftPath + "0", Header: leader.engine.Load().self.Header(), Allow: func(*pb.Message) bool { return true },
+		Leader: func() (id, term uint64) { return 0, 0 },
 	})
 	defer forger.Close()
 	link, err := forger.GetConnection(t.Context(), n.url)

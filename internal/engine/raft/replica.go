@@ -13,7 +13,6 @@ import (
 	"github.com/lni/dragonboat/v4"
 	"github.com/lni/dragonboat/v4/config"
 	"github.com/lni/dragonboat/v4/raftio"
-	pb "github.com/lni/dragonboat/v4/raftpb"
 	"github.com/lni/vfs"
 
 	"github.com/tidemark/tidemark/internal/cluster"
@@ -22,11 +21,12 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
-// Raft's clock. A follower stands for election after 0.5 to 1 s of silence.
+// Raft's clock. A follower stands for election after 0.3 to 0.6 s of silence.
+// Package wire speaks for a replica that only waits for its disk.
 const (
 	raftTickMillis = 25
 	heartbeatTicks = 2
-	electionTicks  = 20
+	electionTicks  = 12
 )
 
 // A replica is ready to lead or to be promoted once it has been within
@@ -47,7 +47,9 @@ type replica struct {
 
 	leader       atomic.Pointer[raftio.LeaderInfo]
 	leaderCommit atomic.Uint64
-	heardLeader  atomic.Bool  // since run last looked
+	heardLeader  atomic.Bool // since run last looked
+	answered     sync.Map    // replica ID → when it last answered a heartbeat
+	stood        atomic.Pointer[candidacy]
 	installing   atomic.Int32 // rebuilds
 	ready        atomic.Bool
 	leading      atomic.Pointer[shard]
@@ -67,7 +69,7 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 	r.leader.Store(new(raftio.LeaderInfo))
 	r.transport = wire.New(wire.Options{
 		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
-		Allow: r.allow, Export: r.export, Install: r.install,
+		Allow: r.allow, Leader: r.follows, Export: r.export, Install: r.install,
 	})
 	var err error
 	if r.host, err = fuse.Get(d.fuse, r.newHost); err != nil {
@@ -114,28 +116,15 @@ func (r *replica) stop() error {
 	})
 }
 
-// allow enforces the floor: the replica neither hears nor sends a request for
-// votes on behalf of a log that may lack what it once acknowledged. It
-// also sends nothing to a removed replica, which a muster counts on.
-func (r *replica) allow(m *pb.Message) bool {
-	if m.To != r.id && r.k.members().Removed(m.To) {
-		return false
-	}
-	switch m.Type {
-	case pb.RequestVote, pb.RequestPreVote:
-		return !cluster.Position{Term: m.LogTerm, Index: m.LogIndex}.Before(r.log.Floor())
-	case pb.Replicate:
-		r.leaderCommit.Store(m.Commit)
-	case pb.Heartbeat:
-		r.heardLeader.Store(true)
-	}
-	return true
-}
-
 // LeaderUpdated implements raftio.IRaftEventListener.
 func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
 	r.leader.Store(&info)
 	wake(r.elected)
+}
+
+func (r *replica) follows() (id, term uint64) {
+	info := r.leader.Load()
+	return info.LeaderID, info.Term
 }
 
 func (r *replica) nudge() { wake(r.nudged) }
@@ -223,11 +212,11 @@ func (r *replica) lags(view cluster.View) bool {
 // leadsIn returns the term in which the replica leads, or 0. A leader whose disk
 // hangs hears of its successor only by gossip.
 func (r *replica) leadsIn() uint64 {
-	info := r.leader.Load()
-	if _, highest := r.k.e.peers.View().Leader(r.k.shard); info.LeaderID != r.id || info.Term < highest {
+	id, term := r.follows()
+	if _, highest := r.k.e.peers.View().Leader(r.k.shard); id != r.id || term < highest {
 		return 0
 	}
-	return info.Term
+	return term
 }
 
 // follow calls lead for each term in which the replica leads.

@@ -20,6 +20,9 @@ const (
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
 	resignRetry  = time.Second
+	// An heir has answered a heartbeat this recently. Gossip takes seconds to
+	// notice a frozen node, which meanwhile looks idle and so the best choice.
+	heirHeard = 150 * time.Millisecond
 
 	// After a forced start the leader stays, and reports trouble, for long enough
 	// that the collector pauses itself.
@@ -79,6 +82,9 @@ func (st *steward) work(view cluster.View) {
 func (st *steward) handOver(s *shard, to string, retry time.Duration) bool {
 	id := st.k.members().At(to)
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
+		return false
+	}
+	if st.silence(id) > heirHeard {
 		return false
 	}
 	st.handedOver = time.Now()

@@ -40,6 +40,8 @@ type Options struct {
 
 	// Allow sees each message, on its way in or out, and may have it dropped.
 	Allow func(*pb.Message) bool
+	// Leader returns whom the replica takes for the leader, or 0.
+	Leader func() (id, term uint64)
 	// Export and Install move the rows, ahead of each of Dragonboat's snapshots.
 	Export  func(ctx context.Context, send func(page []byte) error) error
 	Install func(next func() (page []byte, err error)) error
@@ -150,7 +152,7 @@ func (t *Transport) deliverMessages(batch pb.MessageBatch) error {
 // every committed entry has been applied, which under load is never so when it
 // first arrives. Once it has worked, the repeats are of an old term.
 func (t *Transport) insist(batch pb.MessageBatch) {
-	for wait := time.Millisecond; wait < 200*time.Millisecond; wait += wait / 2 {
+	for wait := time.Millisecond; wait < 100*time.Millisecond; wait += wait / 2 {
 		time.Sleep(wait)
 		if t.deliverMessages(batch) != nil {
 			return
@@ -196,7 +198,7 @@ func (t *Transport) receiveRebuild(in *receiver, payload []byte) error {
 
 // GetConnection implements raftio.ITransport.
 func (t *Transport) GetConnection(_ context.Context, target string) (raftio.IConnection, error) {
-	return &link{t: t, url: target + t.opts.Path}, nil
+	return newStandIn(t.ctx, &link{t: t, url: target + t.opts.Path}, t.opts.Leader), nil
 }
 
 // A link is the way to one peer. It never fails, because Dragonboat would then
