@@ -45,6 +45,7 @@ These came from reading Dragonboat's source. The alternatives were not measured.
 - **Updates always carry the Raft state.** Tan takes an update with no state for a change of term, and
   syncs for it and for the next.
 - **An election timeout of 500 ms**, not the trials' 300. A leader sends no heartbeats while it syncs.
+  It went back to 300 once that was cured ([failover.md](failover.md)).
 - **Charters go through shard 0's log.** Placing new shards by a formula over the founders needs no
   agreement, but stops working when a founder is gone for good.
 
