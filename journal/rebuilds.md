@@ -18,9 +18,9 @@ rebuild, and a second later hands the shard back for balance.
 | Option | |
 |---|---|
 | Let the old rebuild finish, and have the new leader go on from it | Wastes nothing. But every voter would have to keep its log for a rebuild that it does not send, and the leader would have to be told to probe. Not built. |
-| **End a rebuild with its sender's term, and move no leader for balance while a replica catches up** | Built. A real change of leader still costs the part that was sent. |
+| **End a rebuild when another replica leads, and move no leader for balance while a replica catches up** | Built. A real change of leader still costs the part that was sent. |
 
-`TestARebuildEndsWithItsSendersTerm` fails on 6fad8e2 with "another rebuild is under way". Its first version
+`TestARebuildEndsWhenAnotherLeads` fails on 6fad8e2 with "another rebuild is under way". Its first version
 passed there, by accident: it sent so slowly that the receiver hung up on the old leader. A slow sender now
 sends empty pages while it waits.
 

@@ -49,7 +49,7 @@ func pace(limit rate.Limit, nodes ...*testNode) {
 	}
 }
 
-func TestARebuildEndsWithItsSendersTerm(t *testing.T) {
+func TestARebuildEndsWhenAnotherLeads(t *testing.T) {
 	t.Parallel()
 	c := newCrawlingCluster(t)
 	n := c.others(c.write(0, "first", "v"))[0]

@@ -13,6 +13,8 @@ const (
 	// rebuildCheckpoints, so that the new replica can go on from its rows.
 	rebuildGrace       = time.Minute
 	rebuildCheckpoints = 128
+	// A sender that knows of no leader goes on for this long, as it may be elected again.
+	comeback = 5 * time.Second
 )
 
 // retention is what decides how much of the log a replica keeps.
@@ -63,7 +65,7 @@ func (r *replica) checkpoint() {
 }
 
 // export sends the rows for a rebuild, no faster than the node's limit. It ends
-// with the term: the next leader sends its own, and the receiver takes one at a time.
+// when another replica leads, which sends its own: the receiver takes one at a time.
 func (r *replica) export(ctx context.Context, send func(page []byte) error) error {
 	r.retention.sending.Add(1)
 	defer func() {
@@ -71,10 +73,12 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 		r.retention.lastSent.Store(&now)
 		r.retention.sending.Add(-1)
 	}()
-	term, limit := r.leadsIn(), r.k.e.rebuilds
+	led, limit := time.Now(), r.k.e.rebuilds
 	return r.rows.Export(func(page []byte) error {
 		for owed := len(page); ; owed -= limit.Burst() {
-			if term == 0 || r.leadsIn() != term {
+			if id, _ := r.follows(); r.leadsIn() != 0 {
+				led = time.Now()
+			} else if id != 0 || time.Since(led) > comeback {
 				return errNotLeading
 			}
 			if err := limit.WaitN(ctx, min(owed, limit.Burst())); err != nil {

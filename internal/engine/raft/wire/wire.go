@@ -56,6 +56,7 @@ type Transport struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	delivery sync.RWMutex // held by Close, since a closed Dragonboat must not be called
+	rebuilds sync.Map     // URL → the *rebuild that is being sent there
 }
 
 // New returns a transport for one NodeHost.
@@ -240,19 +241,47 @@ func (l *link) send(batch *pb.MessageBatch) bool {
 	return err == nil
 }
 
-// GetSnapshotConnection implements raftio.ITransport.
+// GetSnapshotConnection implements raftio.ITransport. Dragonboat forgets a rebuild
+// when it is elected again, or hears late that an earlier one failed. It then asks
+// for a second, which only shares the outcome of the first.
 func (t *Transport) GetSnapshotConnection(_ context.Context, target string) (raftio.ISnapshotConnection, error) {
-	out, err := dial(t.ctx, target+t.opts.Path, t.opts, rebuildPatience)
-	return &rebuild{t, target, out}, err
+	r := &rebuild{t: t, target: target, closed: make(chan struct{})}
+	if first, found := t.rebuilds.LoadOrStore(target, r); found {
+		return repeat{first.(*rebuild)}, nil
+	}
+	var err error
+	if r.out, err = dial(t.ctx, target+t.opts.Path, t.opts, rebuildPatience); err != nil {
+		r.Close()
+	}
+	return r, err
 }
 
 type rebuild struct {
-	t      *Transport
-	target string
-	out    *sender
+	t         *Transport
+	target    string
+	out       *sender
+	installed bool
+	closed    chan struct{}
 }
 
-func (r *rebuild) Close() { r.out.conn.Close() }
+func (r *rebuild) Close() {
+	if r.out != nil {
+		r.out.conn.Close()
+	}
+	r.t.rebuilds.Delete(r.target)
+	close(r.closed)
+}
+
+type repeat struct{ first *rebuild }
+
+func (repeat) Close() {}
+
+func (r repeat) SendChunk(pb.Chunk) error {
+	if <-r.first.closed; !r.first.installed {
+		return errors.New("the rebuild that was under way has failed")
+	}
+	return nil
+}
 
 // SendChunk sends the rows first. They are read after the snapshot was taken,
 // so they are at least as new. It returns from the last chunk only when all is
@@ -271,5 +300,6 @@ func (r *rebuild) SendChunk(chunk pb.Chunk) error {
 		return err
 	}
 	<-r.out.ended
+	r.installed = r.out.err == nil
 	return r.out.err
 }

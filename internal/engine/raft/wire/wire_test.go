@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,5 +42,47 @@ func TestAStalledConnectionIsRedialled(t *testing.T) {
 		if err := link.SendMessageBatch(pb.MessageBatch{Requests: []pb.Message{{To: 1}}}); err != nil || time.Now().After(deadline) {
 			t.Fatal("no message arrived: ", err)
 		}
+	}
+}
+
+func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
+	var exports atomic.Int32
+	finish := make(chan struct{})
+	opts := Options{
+		Path: "/raft", Header: http.Header{}, Fuse: fuse.New(), Log: slog.New(slog.DiscardHandler),
+		Export: func(_ context.Context, send func([]byte) error) error {
+			exports.Add(1)
+			<-finish
+			return send(nil)
+		},
+		Install: func(next func() ([]byte, error)) (err error) {
+			for err == nil {
+				_, err = next()
+			}
+			return nil
+		},
+	}
+	from, to := New(opts), New(opts)
+	defer from.Close()
+	defer to.Close()
+	to.Create(config.NodeHostConfig{}, nil, func(pb.Chunk) bool { return true })
+	server := httptest.NewServer(to)
+	defer server.Close()
+	var rebuilds sync.WaitGroup
+	for range 2 {
+		conn, err := from.GetSnapshotConnection(t.Context(), server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		rebuilds.Go(func() {
+			defer conn.Close()
+			if err := conn.SendChunk(pb.Chunk{ChunkCount: 1}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	close(finish)
+	if rebuilds.Wait(); exports.Load() != 1 {
+		t.Errorf("the rows were sent %d times", exports.Load())
 	}
 }
