@@ -210,6 +210,7 @@ type link struct {
 	url    string
 	out    *sender
 	failed time.Time
+	held   []pb.Message // at most one
 }
 
 func (l *link) Close() {
@@ -220,7 +221,7 @@ func (l *link) Close() {
 }
 
 func (l *link) SendMessageBatch(batch pb.MessageBatch) error {
-	if batch.Requests = l.t.allowed(batch.Requests); len(batch.Requests) == 0 {
+	if batch.Requests = l.thin(l.t.allowed(batch.Requests)); len(batch.Requests) == 0 {
 		return nil
 	}
 	if l.out != nil && l.send(&batch) || time.Since(l.failed) < redialAfter {
@@ -231,6 +232,26 @@ func (l *link) SendMessageBatch(batch pb.MessageBatch) error {
 		l.failed = time.Now()
 	}
 	return nil
+}
+
+// thin holds back a leader's news of a commit until there is something else to
+// send, which is a heartbeat at the latest. Under load the next entries bring
+// the same news, and half of all packets are saved. No answer waits for a
+// follower to apply an entry.
+func (l *link) thin(messages []pb.Message) []pb.Message {
+	var kept []pb.Message
+	for _, m := range messages {
+		switch {
+		case m.Type != pb.Replicate:
+			kept = append(append(kept, l.held...), m)
+			l.held = l.held[:0]
+		case len(m.Entries) > 0:
+			kept, l.held = append(kept, m), l.held[:0]
+		default:
+			l.held = append(l.held[:0], m)
+		}
+	}
+	return kept
 }
 
 func (l *link) send(batch *pb.MessageBatch) bool {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,5 +85,21 @@ func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
 	close(finish)
 	if rebuilds.Wait(); exports.Load() != 1 {
 		t.Errorf("the rows were sent %d times", exports.Load())
+	}
+}
+
+func TestNewsOfACommitWaitsForTheNextMessage(t *testing.T) {
+	var l link
+	news := pb.Message{Type: pb.Replicate, Commit: 1}
+	entries, heartbeat := pb.Message{Type: pb.Replicate, Commit: 2, Entries: make([]pb.Entry, 1)}, pb.Message{Type: pb.Heartbeat, Commit: 3}
+	for i, step := range []struct{ in, out []pb.Message }{
+		{in: []pb.Message{news}},
+		{[]pb.Message{entries}, []pb.Message{entries}},
+		{[]pb.Message{heartbeat, news}, []pb.Message{heartbeat}},
+		{[]pb.Message{heartbeat}, []pb.Message{news, heartbeat}}, // it may be a probe for lost entries
+	} {
+		if out := l.thin(step.in); !reflect.DeepEqual(out, step.out) {
+			t.Errorf("step %d sent %v", i, out)
+		}
 	}
 }
