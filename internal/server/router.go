@@ -30,6 +30,9 @@ const (
 	// relayed again, so stale hints cannot make it go round.
 	fromHeader = access.FromHeader
 
+	// maxShardCalls keeps a hot or stalled shard from using up all of maxCalls.
+	maxShardCalls = maxCalls / 3
+
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
 	leaderWait = 3 * time.Second
@@ -53,9 +56,10 @@ type Router struct {
 	client     *peerClient
 	observer   *insight.Observer // set by Mount
 
-	local  [ids.MaxShards]atomic.Pointer[Local]
-	listed atomic.Int32 // shard 0 has listed at least this many
-	peers  sync.Map     // URL → *peer
+	local      [ids.MaxShards]atomic.Pointer[Local]
+	inProgress [ids.MaxShards]atomic.Int32
+	listed     atomic.Int32 // shard 0 has listed at least this many
+	peers      sync.Map     // URL → *peer
 }
 
 // NewRouter returns a router with no local shard. The credential may be nil.
@@ -108,6 +112,10 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 		return nil, err
 	}
 	id, began := ids.Shard(to), time.Now()
+	defer c.inProgress[id].Add(-1)
+	if c.inProgress[id].Add(1) > maxShardCalls {
+		return nil, shard.Explain(arbiter.ErrOverloaded)
+	}
 	// A handover is over in a few milliseconds, and an election takes hundreds.
 	for pause := time.Millisecond; ; pause = min(pause+pause/2, lookAgain) {
 		var cause error = arbiter.ErrEnded
