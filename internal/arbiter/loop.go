@@ -2,6 +2,8 @@ package arbiter
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 )
@@ -13,8 +15,15 @@ const (
 	maxDecisions, maxWrites = 2048, 16384
 	// backgroundShare is how many background decisions each group has room for.
 	backgroundShare = 4
-	maxInFlight     = 1
 )
+
+// gap is how long after the cut of a group the next may be cut. Most of a
+// commit's cost is fixed, so a busy shard waits for larger groups: in the end, for
+// a time in proportion to its rate. A lone caller never waits (journal/log-sync.md).
+func gap(decisions int) time.Duration {
+	const scale, longest = 750 * time.Microsecond, 8 * time.Millisecond
+	return min(time.Duration(math.Sqrt(float64(decisions-1))*float64(scale)), longest)
+}
 
 type call struct {
 	ctx    context.Context
@@ -28,13 +37,13 @@ type result struct {
 }
 
 // A Loop is an Arbiter. While one group commits it decides the next, so
-// groups grow with the load and no timer is needed.
+// groups grow with the load.
 type Loop struct {
 	order              *Order
 	grants, background chan call
 	stopped            chan struct{}
 
-	inFlight int
+	inFlight bool
 	share    int // background decisions in the open group
 }
 
@@ -82,13 +91,14 @@ func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.T
 // Run decides until ctx ends or a commit fails, and returns why it stopped.
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.stopped)
-	cuts, results := make(chan *Group, maxInFlight), make(chan result, maxInFlight)
+	cuts, results := make(chan *Group, 1), make(chan result, 1)
 	defer close(cuts)
 	go func() {
 		for g := range cuts {
 			results <- result{g, g.Wait()}
 		}
 	}()
+	var resting <-chan time.Time
 	for l.order.Err() == nil {
 		grants, background := l.grants, l.background
 		if l.full() {
@@ -106,19 +116,24 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.share++
 			l.decide(c)
 		case r := <-results:
-			l.inFlight--
+			l.inFlight = false
 			l.order.Settle(r.group, r.err)
+		case <-resting:
+			resting = nil
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			l.share = 0 // decisions that failed are in no group, so no cut would free their share
-		} else if l.inFlight < maxInFlight {
+		} else if !l.inFlight && (resting == nil || l.full()) {
 			for n := len(l.grants); n > 0 && !l.full(); n-- {
 				l.decide(<-l.grants)
 			}
+			if decisions, _ = l.order.Open(); decisions > 1 {
+				resting = time.After(gap(decisions))
+			}
 			cuts <- l.order.Cut()
-			l.inFlight, l.share = l.inFlight+1, 0
+			l.inFlight, l.share = true, 0
 		}
 	}
 	return l.order.Err()

@@ -62,7 +62,7 @@ func TestNoAnswerLeavesBeforeItsGroupCommits(t *testing.T) {
 			rows.outcomes <- nil
 			synctest.Wait()
 		}
-		if n := rows.commits.Load(); n > maxInFlight+1 {
+		if n := rows.commits.Load(); n > 2 {
 			t.Errorf("100 decisions took %d commits", n)
 		}
 	})
@@ -100,9 +100,7 @@ func TestADeposedArbiterCannotAnswerARead(t *testing.T) {
 func TestOverloadIsRefusedAndDoesNotStarveTheCollector(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, rows := startLoop(t)
-		for range maxInFlight {
-			ask(t, loop, 1)
-		}
+		ask(t, loop, 1)
 		ask(t, loop, maxDecisions)
 		ask(t, loop, maxQueued)
 		if err := <-ask(t, loop, 1); !errors.Is(err, ErrOverloaded) {
@@ -111,7 +109,7 @@ func TestOverloadIsRefusedAndDoesNotStarveTheCollector(t *testing.T) {
 		var collector sync.WaitGroup
 		collector.Go(func() { _ = loop.Do(t.Context(), Background, func(*catalog.Tx) {}) })
 		synctest.Wait()
-		for range maxInFlight + 1 { // and no more: grants are still queued
+		for range 2 { // and no more: grants are still queued
 			rows.outcomes <- nil
 		}
 		collector.Wait()
@@ -127,6 +125,26 @@ func TestFailedDecisionsDoNotUseUpTheCollectorsShare(t *testing.T) {
 			if cancel(); err == nil || errors.Is(err, context.DeadlineExceeded) {
 				t.Fatalf("reading a broken chain, after %d commits, got %v", rows.commits.Load(), err)
 			}
+		}
+	})
+}
+
+func TestOnlyABusyShardWaitsForLargerGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, rows := startLoop(t)
+		began := time.Now()
+		ask(t, loop, 1)
+		for _, next := range []int{1, 100, 1} {
+			ask(t, loop, next)
+			rows.outcomes <- nil
+			synctest.Wait()
+		}
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("groups of one were followed by %v of waiting", waited)
+		}
+		rows.outcomes <- nil
+		if waited := time.Since(began); waited != gap(100) {
+			t.Errorf("a group of 100 was followed by %v of waiting", waited)
 		}
 	})
 }
