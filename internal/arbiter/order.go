@@ -20,6 +20,7 @@ type Settings struct {
 	Clock        clock.Clock
 	TokenWindow  time.Duration
 	FullMarkOnly bool
+	CachedRows   int // of each table; at least one, which suits tests
 }
 
 // An Order is one epoch of a shard's arbiter. It is not safe for concurrent
@@ -56,6 +57,7 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, err
 	}
+	shard = newCache(shard, settings.CachedRows)
 	return &Order{
 		settings: settings, shard: shard, epoch: epoch, began: settings.Clock.Monotonic(),
 		rows: overlay{committed: shard}, state: state, open: &Group{},

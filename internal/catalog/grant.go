@@ -4,7 +4,7 @@ import "github.com/tidemark/tidemark/internal/ids"
 
 // admit refuses a holder that was never issued, or is fenced (I9).
 func (tx *Tx) admit(holder ids.Holder) error {
-	if tx.State.admitted.has(holder) {
+	if tx.State.memo.isAdmitted(holder) {
 		return nil
 	}
 	if tx.State.Restore.Unsettled() {
@@ -16,7 +16,9 @@ func (tx *Tx) admit(holder ids.Holder) error {
 	if tx.has(in(tableFenced).holder(holder.Number)) {
 		return HolderFenced
 	}
-	tx.State.admitted.add(holder, tx.err)
+	if tx.err == nil { // or its fence could not be read
+		tx.State.memo.admit(holder)
+	}
 	return nil
 }
 
@@ -91,7 +93,7 @@ func (tx *Tx) release(id ids.Hold, why reason) {
 	tx.State.Counts.Holds--
 	tx.retire(h.Token)
 	// Most holds end while their snapshot lives. Its deletion will propose the layer.
-	if h.snapshot == 0 || !tx.lives(record{outcome: published, serial: h.snapshot}) {
+	if h.snapshot == 0 || !tx.State.memo.outlived(h.snapshot, id.Serial) && !tx.lives(record{outcome: published, serial: h.snapshot}) {
 		tx.dropped(h.Layer.Serial, why)
 	}
 }
@@ -273,6 +275,7 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	tx.remove(headKey(s.Head.Serial, id.Serial))
 	tx.remove(namespaceKey(s.Namespace, id.Serial))
 	tx.State.Counts.Snapshots--
+	tx.State.memo.deleted(id.Serial, tx.State.nextSerial)
 	tx.retire(s.token)
 	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
 	tx.dropped(s.Head.Serial, reason{cause: snapshotDeleted, serial: id.Serial})

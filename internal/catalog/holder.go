@@ -129,27 +129,8 @@ func (tx *Tx) FenceDriven(holder uint32) { tx.remove(in(tableDriving).holder(hol
 func (tx *Tx) Refuse(holder uint32) {
 	if k := in(tableFenced).holder(holder); holder != linkHolder && !tx.has(k) {
 		tx.mark(k)
-		tx.State.admitted.drop(holder)
+		tx.State.memo.fenced(holder)
 		tx.mark(in(tableDraining).holder(holder))
-	}
-}
-
-// admitted remembers holders that were issued and not fenced, to spare each
-// grant a signature and a read. A slot keeps the last holder that fell in it.
-// Dropping one is always safe, so a decision that is undone need not undo that.
-type admitted [1 << 15]ids.Holder
-
-func (a *admitted) slot(number uint32) *ids.Holder { return &a[number%uint32(len(a))] }
-func (a *admitted) drop(number uint32)             { *a.slot(number) = ids.Holder{} }
-
-func (a *admitted) has(holder ids.Holder) bool {
-	return holder.Number != linkHolder && *a.slot(holder.Number) == holder
-}
-
-// add ignores a holder whose fence could not be read.
-func (a *admitted) add(holder ids.Holder, readErr error) {
-	if readErr == nil {
-		*a.slot(holder.Number) = holder
 	}
 }
 

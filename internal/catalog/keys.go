@@ -54,6 +54,9 @@ const (
 	byChild = 1
 )
 
+// Reread has the tables whose rows are often read twice.
+var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo}
+
 // A key is built by appending fields to a table.
 type key []byte
 

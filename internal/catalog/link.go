@@ -21,13 +21,18 @@ func (tx *Tx) place(token ids.Token, parent Layer) ids.Shard {
 	if tx.State.Shards < 2 {
 		return tx.shard
 	}
-	if parent.ID.Serial != 0 {
-		children := in(tableKeeper).serial(parent.ID.Serial).tag(byChild)
-		if parent.State != Sealed || tx.count(children, popular) < popular {
-			return tx.shard
-		}
+	if parent.ID.Serial != 0 && (parent.State != Sealed || !tx.isPopular(parent.ID.Serial)) {
+		return tx.shard
 	}
 	return ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
+}
+
+func (tx *Tx) isPopular(parent uint64) bool {
+	known := slot(tx.State.memo.popular[:], parent)
+	if *known != parent && tx.count(in(tableKeeper).serial(parent).tag(byChild), popular) == popular {
+		*known = parent
+	}
+	return *known == parent
 }
 
 // A LinkPin is the pin that a link makes on its parent's shard.

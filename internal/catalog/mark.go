@@ -31,8 +31,8 @@ func (c Committed) Mark(after uint64, limit int) MarkPage {
 		if len(data) == 0 || !LayerState(data[0]).usable() {
 			return
 		}
-		if l := (Layer{ID: c.layerID(page.Last)}); LayerState(data[0]) == Open {
-			if c.decode(k, data, &l) && l.isLink && horizon < l.born+linkGrace {
+		if LayerState(data[0]) == Open {
+			if l := (Layer{ID: c.layerID(page.Last)}); c.decode(k, data, &l) && l.isLink && horizon < l.born+linkGrace {
 				return
 			}
 		}
@@ -121,9 +121,11 @@ func (v *View) onlyKeptBy(serial uint64, garbage Garbage) bool {
 // Layers reads up to limit layers in every state, in order. It also returns
 // the last serial seen, which may be a link's, or 0 at the end of the table.
 func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
+	layers = make([]Layer, 0, limit)
+	var l Layer // it escapes, so there is one for all rows
 	seen := v.scan(layerKey(after+1), in(tableLayer).end(), limit, func(k key, data []byte) {
 		last = k.lastSerial()
-		if l := (Layer{ID: v.layerID(last)}); v.decode(k, data, &l) && !l.isLink {
+		if l = (Layer{ID: v.layerID(last)}); v.decode(k, data, &l) && !l.isLink {
 			layers = append(layers, l)
 		}
 	})

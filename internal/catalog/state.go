@@ -31,8 +31,8 @@ type State struct {
 	forgottenTo uint64    // no tombstone is due before this horizon
 
 	// These are not stored.
-	pace     pace
-	admitted *admitted
+	pace pace
+	memo *memo
 }
 
 // A Pass is the checkpoint of a walk over all of a shard's layers.
@@ -86,13 +86,13 @@ func Load(rows engine.Reader, now int64) (State, error) {
 		return State{}, v.err
 	}
 	s.version = formatVersion
-	s.pace, s.admitted = pace{firstHorizon: s.Horizon}, &admitted{}
 
 	// The counter alone keeps serials unique. Starting above the clock too
 	// keeps object keys unique even after an operator accepts a loss of
 	// commits, which takes the counter back (I4).
 	const serialsPerMilli, latestMilli = 4096, 1 << 48
 	s.nextSerial = max(s.nextSerial, 1, uint64(s.Restore.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
+	s.pace, s.memo = pace{firstHorizon: s.Horizon}, &memo{began: s.nextSerial}
 	return s, nil
 }
 

@@ -34,7 +34,7 @@ type Sizes struct {
 }
 
 // DefaultSizes keep a decision to about a millisecond.
-var DefaultSizes = Sizes{Batch: 128, Page: 2048}
+var DefaultSizes = Sizes{Batch: 128, Page: 1024}
 
 // A Collector works for one epoch of one shard.
 type Collector struct {
@@ -56,7 +56,7 @@ const (
 	pollRest = 50 * time.Millisecond
 	// pageRest keeps a pass over all rows to about 100,000 layers a second,
 	// which is a twentieth of a core.
-	pageRest = 16 * time.Millisecond
+	pageRest = 8 * time.Millisecond
 	slowRest = time.Second
 	// sweepers is how many batches of DELETEs may be under way.
 	sweepers = 4

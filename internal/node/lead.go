@@ -18,6 +18,9 @@ import (
 	"github.com/tidemark/tidemark/internal/watch"
 )
 
+// cachedRows takes about 4 MB for each shard that the node leads.
+const cachedRows = 1 << 13
+
 // lead takes one epoch after another, for as long as the engine says to try.
 // Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
@@ -39,6 +42,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
+		CachedRows: cachedRows,
 	})
 	if err != nil {
 		return err

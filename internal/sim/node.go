@@ -75,7 +75,7 @@ func (w *world) elect(c *cluster, after time.Duration) {
 func (n *node) start() (err error) {
 	w, id, ctx := n.w, n.cluster.id, context.Background()
 	n.witnessed = w.now
-	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly}
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
 	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
 		return err
 	}
