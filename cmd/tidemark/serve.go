@@ -31,11 +31,11 @@ func init() {
 					return err
 				}
 			}
-			// The rows are cached outside the heap, which is small and would be
-			// collected many times a second.
+			// The heap is small, and would be collected many times a second. It has
+			// the half of cache_mib that buffers writes, and the calls in progress.
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetGCPercent(400)
-				debug.SetMemoryLimit(1 << 30)
+				debug.SetMemoryLimit(int64(768+c.CacheMiB/2) << 20)
 			}
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {

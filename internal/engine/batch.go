@@ -10,9 +10,8 @@ type Op byte
 
 // The values are stored in logs, and must not change.
 const (
-	Put         Op = 1
-	Delete      Op = 2
-	DeleteRange Op = 3 // removes [key, value)
+	Put    Op = 1
+	Delete Op = 2
 )
 
 // A Batch is a list of writes, which take effect in order. The zero value is
@@ -40,7 +39,7 @@ func (b *Batch) Each(visit func(op Op, key, value []byte) error) error {
 		op := Op(rest[0])
 		key, afterKey, keyOK := cut(rest[1:])
 		value, afterValue, valueOK := cut(afterKey)
-		if !keyOK || !valueOK || op < Put || op > DeleteRange {
+		if !keyOK || !valueOK || op < Put || op > Delete {
 			return errors.New("corrupt batch")
 		}
 		if err := visit(op, key, value); err != nil {

@@ -49,12 +49,6 @@ func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
 			l.rows.Set(string(key), value)
 		case engine.Delete:
 			l.rows.Delete(string(key))
-		case engine.DeleteRange:
-			for _, k := range l.rows.Keys() {
-				if string(key) <= k && k < string(value) {
-					l.rows.Delete(k)
-				}
-			}
 		}
 		return nil
 	})

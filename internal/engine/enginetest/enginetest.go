@@ -104,14 +104,12 @@ func (w *writer) want(from, to, want string) {
 // The bounds of all keys that a catalog may use.
 const first, last = " ", "\x7f"
 
-// batch reads writes such as "a=1" (put), "a" (delete) and "a..c" (delete range).
+// batch reads writes such as "a=1" (put) and "a" (delete).
 func batch(writes ...string) *engine.Batch {
 	b := new(engine.Batch)
 	for _, write := range writes {
 		if key, value, ok := strings.Cut(write, "="); ok {
 			b.Add(engine.Put, []byte(key), []byte(value))
-		} else if from, to, ok := strings.Cut(write, ".."); ok {
-			b.Add(engine.DeleteRange, []byte(from), []byte(to))
 		} else {
 			b.Add(engine.Delete, []byte(write), nil)
 		}
@@ -121,7 +119,7 @@ func batch(writes ...string) *engine.Batch {
 
 func writesTakeEffectInOrder(w *writer) {
 	w.want(first, last, "")
-	w.commit(batch("a=1", "a=2", "b=1", "b", "c=1", "d=1", "e=", "c..e", "d=2", "absent"))
+	w.commit(batch("a=1", "a=2", "b=1", "b", "c=1", "d=1", "e=", "c", "d", "d=2", "absent"))
 	w.want(first, last, "a=2 d=2 e=")
 	for key, want := range map[string]bool{"a": true, "b": false, "c": false, "e": true} {
 		if _, found, err := w.shard.Get([]byte(key)); found != want || err != nil {
@@ -229,11 +227,8 @@ func matchesAMap(w *writer) {
 	for step := range 100 {
 		var writes, want []string
 		for range random.IntN(8) {
-			switch k, end := key(), key(); random.IntN(10) {
-			case 0:
-				writes = append(writes, k+".."+end)
-				maps.DeleteFunc(model, func(m, _ string) bool { return k <= m && m < end })
-			case 1, 2:
+			switch k := key(); random.IntN(10) {
+			case 0, 1, 2:
 				writes = append(writes, k)
 				delete(model, k)
 			default:

@@ -69,14 +69,6 @@ func (s *Shard) commit(guard engine.Guard, batch *engine.Batch) error {
 			next.Set(string(key), bytes.Clone(value))
 		case engine.Delete:
 			next.Delete(string(key))
-		case engine.DeleteRange:
-			next.Copy().Ascend(string(key), func(doomed string, _ []byte) bool {
-				if doomed >= string(value) {
-					return false
-				}
-				next.Delete(doomed)
-				return true
-			})
 		}
 		return nil
 	})

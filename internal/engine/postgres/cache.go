@@ -105,12 +105,6 @@ func (c *cache) apply(writes []write) {
 			if to, _ := c.spans.Get(w.key); to == successor(w.key) {
 				c.remove(&c.spans, w.key) // few deleted keys are asked for again
 			}
-		case engine.DeleteRange:
-			for rows := first(&c.rows, w.key, w.value); len(rows) > 0; rows = first(&c.rows, w.key, w.value) {
-				for _, r := range rows {
-					c.remove(&c.rows, r.key)
-				}
-			}
 		}
 	}
 	c.evict()

@@ -28,9 +28,6 @@ func TestCacheNeverLies(t *testing.T) {
 		for step := range 5000 {
 			from, to := key(), key()
 			switch n := random.IntN(100); {
-			case n == 0:
-				c.apply([]write{{engine.DeleteRange, from, to}})
-				maps.DeleteFunc(truth, func(k, _ string) bool { return from <= k && k < to })
 			case n < 15:
 				p := page{from: from, to: beyond, limit: 1 + random.IntN(4), rows: between(from, beyond)}
 				p.rows = p.rows[:min(p.limit, len(p.rows))]

@@ -36,8 +36,8 @@ func TestAScanOfManyPagesSeesOneMoment(t *testing.T) {
 	var fill, wipe engine.Batch
 	for i := range 3 * largestPage {
 		fill.Add(engine.Put, fmt.Appendf(nil, "k%04d", i), nil)
+		wipe.Add(engine.Delete, fmt.Appendf(nil, "k%04d", i), nil)
 	}
-	wipe.Add(engine.DeleteRange, []byte("k"), []byte("l"))
 	d.check(s.Commit(d.begin(s), &fill)())
 	guard, seen := d.begin(s), 0 // with an empty cache
 	d.check(s.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool {

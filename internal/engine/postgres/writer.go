@@ -144,15 +144,7 @@ func (w *writer) write(commits []*commit) error {
 	b.Queue(`SELECT tidemark.advance($1, $2, $3, $4, $5)`, int(w.id), guard.Epoch, guard.Seq, len(commits), w.standbys())
 	var points []write
 	for _, c := range commits {
-		for _, write := range c.writes {
-			if write.op != engine.DeleteRange {
-				points = append(points, write)
-				continue
-			}
-			w.queuePoints(&b, points)
-			points = nil
-			b.Queue(`DELETE FROM `+rowsTable(w.id)+` WHERE key >= $1 AND key < $2`, []byte(write.key), []byte(write.value))
-		}
+		points = append(points, c.writes...)
 	}
 	w.queuePoints(&b, points)
 	if err := w.transact(ctx, &b); err != nil {

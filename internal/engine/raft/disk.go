@@ -102,7 +102,7 @@ func (k *keeper) openDisk(id uint64) (*disk, error) {
 		return d, err
 	}
 	d.rows, err = fuse.Get(d.fuse, func() (*rows.Rows, error) {
-		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, MemTable: k.e.memTable(), Fuse: d.fuse, Log: k.log})
+		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Fuse: d.fuse, Log: k.log})
 	})
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
@@ -110,12 +110,11 @@ func (k *keeper) openDisk(id uint64) (*disk, error) {
 	return d, err
 }
 
-// memTable returns a size that leaves about half of the cache for reads when
-// each replica has two memtables.
-func (e *Engine) memTable() uint64 {
+// bufferSize shares out half of cache_mib, for two buffers in each replica.
+func (e *Engine) bufferSize() int {
 	cfg := e.opts.Config
 	replicas := max(1, cfg.Shards*min(cfg.Replicas, len(cfg.Founders))/len(cfg.Founders))
-	return min(max(uint64(cfg.CacheMiB)<<20/uint64(4*replicas), 1<<20), 64<<20)
+	return min(max(cfg.CacheMiB<<20/(4*replicas), 1<<20), 64<<20)
 }
 
 func (d *disk) status() (status cluster.Replica) {

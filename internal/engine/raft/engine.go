@@ -134,7 +134,7 @@ func lockDir(dir string) (*os.File, error) {
 // Run implements engine.Engine. No failure of a replica ends it. It closes the
 // engine before it returns.
 func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
-	e.cache = pebble.NewCache(int64(e.opts.Config.CacheMiB) << 20)
+	e.cache = pebble.NewCache(int64(e.opts.Config.CacheMiB) << 20 / 2) // the other half buffers writes
 	defer e.cache.Unref()
 	var workers sync.WaitGroup
 	workers.Go(func() { e.peers.Run(ctx) })

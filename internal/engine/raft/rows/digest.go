@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 )
@@ -47,14 +46,14 @@ func (r *Rows) startDigest(index uint64, from []byte) {
 		db.release()
 		return
 	}
-	view, digest := db.NewSnapshot(), Digest{From: append([]byte(nil), from...)} // Pebble wants nil for no bound
+	view, digest := db.Snapshot(), Digest{From: append([]byte(nil), from...)} // Pebble wants nil for no bound
 	go func() {
 		defer r.opts.Fuse.Catch()
 		defer r.digests.busy.Unlock()
 		defer db.release()
 		defer view.Close()
 		sum, size, sizes := xxhash.New(), 0, make([]byte, 0, 2*binary.MaxVarintLen64)
-		err := r.scan(db, view, &pebble.IterOptions{LowerBound: digest.From}, func(key, value []byte) bool {
+		err := r.scan(db, view, digest.From, nil, func(key, value []byte) bool {
 			if size >= digestBytes {
 				digest.Next = bytes.Clone(key)
 				return false

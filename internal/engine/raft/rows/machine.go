@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2"
 	sm "github.com/lni/dragonboat/v4/statemachine"
 
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -63,8 +63,8 @@ func parseGuard(data []byte) engine.Guard {
 	return engine.Guard{Epoch: be.Uint64(data), Seq: be.Uint64(data[8:])}
 }
 
-func readState(db *pebble.DB) (applied uint64, guard engine.Guard, err error) {
-	state, found, err := get(db, stateKey)
+func readState(db *writeback.DB) (applied uint64, guard engine.Guard, err error) {
+	state, found, err := db.Get(stateKey)
 	if !found {
 		return 0, engine.Guard{}, err
 	}
@@ -99,8 +99,7 @@ func (m machine) Update(entries []sm.Entry) ([]sm.Entry, error) {
 }
 
 func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
-	batch := db.NewBatch()
-	defer batch.Close()
+	var commit, own engine.Batch
 	var err error
 	result, kind, args := sm.Result{Value: Done}, entry.Cmd[0], entry.Cmd[1:]
 	switch kind {
@@ -114,12 +113,13 @@ func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
 			break
 		}
 		r.guard.Seq++
-		err = write(batch, engine.BatchOf(args[guardSize:]))
+		commit = *engine.BatchOf(args[guardSize:])
 	case charterEntry:
 		var found bool
 		key := append([]byte(charterPrefix), args[:2]...)
 		if result.Data, found, err = r.Get(key); err == nil && !found {
-			result.Data, err = args[2:], batch.Set(key, args[2:], nil)
+			result.Data = args[2:]
+			own.Add(engine.Put, key, args[2:])
 		}
 	default:
 		err = fmt.Errorf("its kind %d is from a newer version", kind)
@@ -128,10 +128,8 @@ func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
 		return result, err
 	}
 	var state [guardSize + 8]byte
-	if err := batch.Set(stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), entry.Index), nil); err != nil {
-		return result, err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	own.Add(engine.Put, stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), entry.Index))
+	if err := db.Write(&commit, &own); err != nil {
 		return result, err
 	}
 	r.applied.Store(entry.Index)
@@ -141,26 +139,11 @@ func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
 	return result, nil
 }
 
-func write(batch *pebble.Batch, writes *engine.Batch) error {
-	return writes.Each(func(op engine.Op, key, value []byte) error {
-		switch op {
-		case engine.Put:
-			return batch.Set(key, value, nil)
-		case engine.Delete:
-			return batch.Delete(key, nil)
-		}
-		if from, ok := catalogRange(key, value); ok {
-			return batch.DeleteRange(from, value, nil)
-		}
-		return nil
-	})
-}
-
 // Check returns why a batch must not enter the log, where it would stop every
 // replica, or nil.
 func Check(batch *engine.Batch) error {
-	return batch.Each(func(op engine.Op, key, _ []byte) error {
-		if op != engine.DeleteRange && (len(key) == 0 || key[0] < firstKey[0]) {
+	return batch.Each(func(_ engine.Op, key, _ []byte) error {
+		if len(key) == 0 || key[0] < firstKey[0] {
 			return fmt.Errorf("the key %q does not start with a printable character", key)
 		}
 		return nil

@@ -6,8 +6,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 )
@@ -30,13 +28,13 @@ func (r *Rows) Export(send func(page []byte) error) error {
 		return err
 	}
 	defer db.release()
-	view := db.NewSnapshot()
+	view := db.Snapshot()
 	defer view.Close()
 	// An iterator for each page keeps replaced files from being held to the end.
 	for from, more := []byte(nil), true; more; {
 		page := engine.BatchOf(make([]byte, 0, pageBytes+pageBytes/8))
 		more = false
-		err := r.scan(db, view, &pebble.IterOptions{LowerBound: from}, func(key, value []byte) bool {
+		err := r.scan(db, view, from, nil, func(key, value []byte) bool {
 			if more = len(page.Bytes()) >= pageBytes; more {
 				from = bytes.Clone(key)
 			} else {
@@ -76,7 +74,7 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 }
 
 func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
-	db, err := r.openPebble(partialDir)
+	db, err := r.openDB(partialDir)
 	if err != nil {
 		return 0, err
 	}
@@ -88,8 +86,7 @@ func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
 		} else if err != nil {
 			return 0, err
 		}
-		batch := db.NewBatch()
-		if err := errors.Join(write(batch, engine.BatchOf(page)), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		if err := db.Write(engine.BatchOf(page)); err != nil {
 			return 0, err
 		}
 	}

@@ -23,7 +23,7 @@ func must(t *testing.T, err error) {
 }
 
 func openRows(t *testing.T, dir string) *Rows {
-	r, err := Open(Options{Dir: dir, Fuse: fuse.New(), Log: slog.New(slog.DiscardHandler)})
+	r, err := Open(Options{Dir: dir, Buffer: 1 << 20, Fuse: fuse.New(), Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	t.Cleanup(func() { must(t, r.Close()) })
 	return r

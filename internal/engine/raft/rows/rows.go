@@ -1,6 +1,6 @@
 // Package rows is a replica's state machine: one Pebble database.
 //
-// Pebble keeps no log of its own here, and never syncs for a commit. The rows
+// Commits go to a write-back buffer, and Pebble keeps no log of its own. The rows
 // on disk are those of some committed log index, which they record, and Raft
 // replays the rest. They may also be ahead of the replica's log, because a
 // rebuild installs them before Raft hears of it.
@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
 // ErrUnreadable wraps the failure of rows that Pebble cannot read back.
@@ -36,11 +37,11 @@ var (
 
 // Options configure Rows.
 type Options struct {
-	Dir      string
-	Cache    *pebble.Cache // shared by a node's replicas; memtables count against it
-	MemTable uint64        // bytes
-	Fuse     *fuse.Fuse
-	Log      *slog.Logger
+	Dir    string
+	Cache  *pebble.Cache // shared by a node's replicas
+	Buffer int           // how many bytes of writes are spilled at a time
+	Fuse   *fuse.Fuse
+	Log    *slog.Logger
 }
 
 // Rows are one replica's rows.
@@ -59,7 +60,7 @@ type Rows struct {
 // A database counts its users, because Pebble must not be closed under them.
 // A read-write lock would deadlock a Get inside a Scan against a close.
 type database struct {
-	*pebble.DB
+	*writeback.DB
 	users   atomic.Int64
 	closing atomic.Bool
 }
@@ -76,7 +77,7 @@ func Open(opts Options) (*Rows, error) {
 func (r *Rows) path(name string) string { return filepath.Join(r.opts.Dir, name) }
 
 func (r *Rows) open() error {
-	db, err := r.openPebble(currentDir)
+	db, err := r.openDB(currentDir)
 	if err != nil {
 		return err
 	}
@@ -90,25 +91,33 @@ func (r *Rows) open() error {
 	return nil
 }
 
-func (r *Rows) openPebble(name string) (*pebble.DB, error) {
+func (r *Rows) openDB(name string) (*writeback.DB, error) {
+	pacer := new(writeback.Pacer)
 	opts := &pebble.Options{
 		Cache:                       r.opts.Cache,
-		FS:                          fencedFS{vfs.Default, r.opts.Fuse},
+		FS:                          fencedFS{vfs.Default, r.opts.Fuse, pacer},
 		Logger:                      pebbleLog{r.opts},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		MemTableSize:                r.opts.MemTable,
+		MemTableSize:                1 << 20, // a spill is larger, and bypasses it
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                4096,
-		FlushDelayDeleteRange:       10 * time.Second,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = r.unreadable(info.Details) },
 			BackgroundError: r.backgroundError,
 		},
 	}
 	tune(opts)
-	return pebble.Open(r.path(name), opts)
+	disk, err := pebble.Open(r.path(name), opts)
+	if err != nil {
+		return nil, err
+	}
+	db, err := writeback.New(disk, unevenly(r.opts.Buffer), pacer, r.opts.Fuse)
+	if err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	return db, nil
 }
 
 // unreadable stops the replica, which would otherwise go on without some rows.
@@ -166,16 +175,7 @@ func (r *Rows) Flush() error {
 		return err
 	}
 	defer db.release()
-	flushed, err := db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-r.opts.Fuse.Blown():
-		return r.opts.Fuse.Err()
-	}
+	return db.Flush()
 }
 
 // Close waits for the readers to notice, and closes the database.
@@ -189,29 +189,24 @@ func (r *Rows) Close() error {
 
 // Get implements engine.Reader.
 func (r *Rows) Get(key []byte) ([]byte, bool, error) {
+	if len(key) == 0 {
+		return nil, false, nil
+	}
 	db, err := r.use()
 	if err != nil {
 		return nil, false, err
 	}
 	defer db.release()
-	value, found, err := get(db.DB, key)
+	value, found, err := db.Get(key)
 	return value, found, r.unreadable(err)
-}
-
-func get(db *pebble.DB, key []byte) ([]byte, bool, error) {
-	value, closer, err := db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	return bytes.Clone(value), true, closer.Close()
 }
 
 // Scan implements engine.Reader.
 func (r *Rows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	from, ok := catalogRange(from, to)
-	if !ok {
+	if bytes.Compare(from, firstKey) < 0 {
+		from = firstKey
+	}
+	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
 	db, err := r.use()
@@ -219,38 +214,24 @@ func (r *Rows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 		return err
 	}
 	defer db.release()
-	return r.scan(db, db.DB, &pebble.IterOptions{LowerBound: from, UpperBound: to}, visit)
+	return r.scan(db, db, from, to, visit)
 }
 
-// catalogRange keeps a range off the engine's own records, and reports whether
-// anything is left of it.
-func catalogRange(from, to []byte) ([]byte, bool) {
-	if bytes.Compare(from, firstKey) < 0 {
-		from = firstKey
-	}
-	return from, bytes.Compare(from, to) < 0
+type scanner interface {
+	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
 // scan walks db or a snapshot of it, and gives up when db wants to close.
-func (r *Rows) scan(db *database, view pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) bool) (err error) {
-	iter, err := view.NewIter(bounds)
-	if err != nil {
-		return r.unreadable(err)
+func (r *Rows) scan(db *database, view scanner, from, to []byte, visit func(key, value []byte) bool) error {
+	var closing bool
+	err := view.Scan(from, to, func(key, value []byte) bool {
+		closing = db.closing.Load()
+		return !closing && visit(key, value)
+	})
+	if err == nil && closing {
+		return fuse.ErrClosed
 	}
-	defer func() { err = errors.Join(err, r.unreadable(iter.Close())) }()
-	for iter.First(); iter.Valid(); iter.Next() {
-		if db.closing.Load() {
-			return fuse.ErrClosed
-		}
-		value, err := iter.ValueAndErr()
-		if err != nil {
-			return r.unreadable(err)
-		}
-		if !visit(iter.Key(), value) {
-			break
-		}
-	}
-	return nil
+	return r.unreadable(err)
 }
 
 type pebbleLog struct{ opts Options }
@@ -275,14 +256,19 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 // files. The engine locks the whole directory, so Pebble need not.
 type fencedFS struct {
 	vfs.FS
-	fuse *fuse.Fuse
+	fuse  *fuse.Fuse
+	pacer *writeback.Pacer
 }
 
 func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.fuse.Fence()
-	return fs.FS.Create(name, category)
+	f, err := fs.FS.Create(name, category)
+	if err == nil && filepath.Ext(name) == ".sst" {
+		f = fs.pacer.File(f)
+	}
+	return f, err
 }
 
 func (fs fencedFS) Remove(name string) error {

@@ -27,8 +27,6 @@ func tune(opts *pebble.Options) {
 	opts.Experimental.ReadSamplingMultiplier = -1
 	opts.Experimental.TombstoneDenseCompactionThreshold = -1
 
-	// A node's replicas fill at the same rate, and would all flush at once.
-	opts.MemTableSize -= rand.N(opts.MemTableSize*2/5 + 1)
 	opts.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
 	opts.TargetByteDeletionRate = 16 << 20
 
@@ -37,3 +35,7 @@ func tune(opts *pebble.Options) {
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	opts.Levels[0].IndexBlockSize = 32 << 10
 }
+
+// unevenly returns up to two fifths less than a size, because a node's replicas
+// fill at the same rate, and would all spill at once.
+func unevenly(size int) int { return size - rand.N(size*2/5+1) }

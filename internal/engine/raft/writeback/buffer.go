@@ -1,0 +1,220 @@
+package writeback
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+)
+
+const (
+	chunkSize = 256 << 10
+	// entryOverhead is an entry's share of a tree whose nodes are half full.
+	entryOverhead = 64
+	// stride is how many writes a cursor takes at a time.
+	stride = 32
+)
+
+// A write is a key's last change.
+type write struct {
+	key, value []byte
+	deleted    bool
+}
+
+// An entry is a write's place in a tree. It has no pointer: with one, the
+// garbage collector's cycles got long enough to set the p99 of grants.
+type entry struct {
+	head          [3]uint64 // the key after its first byte, which decides nearly every comparison
+	chunk, offset uint32    // chunk 0 sorts before every write with the same head
+}
+
+func firstAt(key []byte) entry {
+	var head [1 + 24]byte
+	copy(head[:], key)
+	be := binary.BigEndian
+	return entry{head: [3]uint64{be.Uint64(head[1:]), be.Uint64(head[9:]), be.Uint64(head[17:])}}
+}
+
+// An arena has the bytes of writes. One goroutine may add while others read.
+type arena struct {
+	chunks atomic.Pointer[[][]byte]
+	free   []byte // the end of the last chunk
+	size   int
+}
+
+func (a *arena) add(w write) entry {
+	var chunks [][]byte
+	if known := a.chunks.Load(); known != nil {
+		chunks = *known
+	}
+	if most := len(w.key) + len(w.value) + 2*binary.MaxVarintLen32; most > len(a.free) {
+		a.free = make([]byte, max(most, min(a.size, chunkSize)))
+		grown := append(chunks, a.free)
+		a.chunks.Store(&grown)
+		chunks = grown
+	}
+	e := firstAt(w.key)
+	e.chunk, e.offset = uint32(len(chunks)), uint32(len(chunks[len(chunks)-1])-len(a.free))
+	size := uint64(len(w.value) + 1)
+	if w.deleted {
+		size = 0
+	}
+	added := binary.AppendUvarint(binary.AppendUvarint(a.free[:0], uint64(len(w.key))), size)
+	added = append(append(added, w.key...), w.value...)
+	a.free, a.size = a.free[len(added):], a.size+len(added)
+	return e
+}
+
+func (a *arena) read(e entry) write {
+	data := (*a.chunks.Load())[e.chunk-1][e.offset:]
+	split, n := binary.Uvarint(data)
+	size, m := binary.Uvarint(data[n:])
+	data = data[n+m:]
+	return write{key: data[:split:split], value: data[split:][:max(size, 1)-1], deleted: size == 0}
+}
+
+// before orders the entries of one table.
+func (a *arena) before(x, y entry) bool {
+	for i := range x.head {
+		if x.head[i] != y.head[i] {
+			return x.head[i] < y.head[i]
+		}
+	}
+	if x.chunk == 0 || y.chunk == 0 {
+		return x.chunk < y.chunk
+	}
+	return bytes.Compare(a.read(x).key, a.read(y).key) < 0
+}
+
+// A buffer is an ordered set of writes. Keys with the same first byte make a
+// table, which has a tree of its own. A writer must exclude readers.
+type buffer struct {
+	arena   *arena
+	tables  [256]*btree.BTreeG[entry]
+	entries int
+
+	copying sync.Mutex // copying a tree marks it
+}
+
+func newBuffer() *buffer { return &buffer{arena: new(arena)} }
+
+func (b *buffer) size() int { return b.arena.size + b.entries*entryOverhead }
+
+func (b *buffer) set(w write, hint *btree.PathHint) {
+	table := &b.tables[w.key[0]]
+	if *table == nil {
+		*table = btree.NewBTreeGOptions(b.arena.before, btree.Options{NoLocks: true})
+	}
+	if _, replaced := (*table).SetHint(b.arena.add(w), hint); !replaced {
+		b.entries++
+	}
+}
+
+// forget leaves no trace of a key in the trees.
+func (b *buffer) forget(key []byte) {
+	if table := b.tables[key[0]]; table != nil {
+		if _, found := table.Delete(b.arena.add(write{key: key})); found {
+			b.entries--
+		}
+	}
+}
+
+func (b *buffer) get(key []byte) (last write, found bool) {
+	if table, first := b.tables[key[0]], firstAt(key); table != nil {
+		table.Ascend(first, func(e entry) bool {
+			if e.head != first.head {
+				return false
+			}
+			w := b.arena.read(e)
+			order := bytes.Compare(w.key, key)
+			if order == 0 {
+				last, found = w, true
+			}
+			return order < 0
+		})
+	}
+	return last, found
+}
+
+// A span is the keys in [from, to). A nil to has no bound.
+type span struct {
+	from, to []byte
+}
+
+// tables returns the first and the last table that the span may touch.
+func (s span) tables() (first, last int) {
+	if last = 255; len(s.to) > 0 {
+		last = int(s.to[0])
+	}
+	if len(s.from) > 0 {
+		first = int(s.from[0])
+	}
+	return first, last
+}
+
+// copy returns a buffer whose writes in a span never change. It takes no time,
+// but the next write to each node of those trees must then copy that node.
+func (b *buffer) copy(s span) *buffer {
+	b.copying.Lock()
+	defer b.copying.Unlock()
+	c := &buffer{arena: b.arena}
+	for i, last := s.tables(); i <= last; i++ {
+		if b.tables[i] != nil {
+			c.tables[i] = b.tables[i].Copy()
+		}
+	}
+	return c
+}
+
+// A cursor walks a span of a buffer as it was when the cursor was made.
+type cursor struct {
+	writes []write
+	next   int
+
+	// What follows a full stride. Few spans have that many writes.
+	rest  *buffer
+	span  span
+	pivot entry
+}
+
+func (b *buffer) cursor(s span) cursor {
+	c := cursor{span: s, pivot: firstAt(s.from)}
+	if c.fill(b); len(c.writes) == stride {
+		c.rest = b.copy(s)
+	}
+	return c
+}
+
+func (c *cursor) fill(b *buffer) {
+	c.writes, c.next = c.writes[:0], 0
+	from := c.pivot
+	for i, last := c.span.tables(); i <= last && len(c.writes) < stride; i, from = i+1, (entry{}) {
+		if b.tables[i] == nil {
+			continue
+		}
+		b.tables[i].Ascend(from, func(e entry) bool {
+			w := b.arena.read(e)
+			if c.span.to != nil && bytes.Compare(w.key, c.span.to) >= 0 {
+				return false
+			}
+			if bytes.Compare(w.key, c.span.from) >= 0 {
+				c.writes, c.pivot = append(c.writes, w), e
+			}
+			return len(c.writes) < stride
+		})
+	}
+}
+
+// write returns nil at the end.
+func (c *cursor) write() *write {
+	if c.next == stride {
+		c.span.from = append(c.writes[stride-1].key, 0)
+		c.fill(c.rest)
+	}
+	if c.next == len(c.writes) {
+		return nil
+	}
+	return &c.writes[c.next]
+}

@@ -1,0 +1,48 @@
+package writeback
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A paced job works for a stint and then rests.
+	stint, rest = time.Millisecond, 2 * time.Millisecond
+
+	// Jobs hurry if a buffer has filled within hurryWithin, as in a bulk load, or
+	// if so many spills wait to be compacted.
+	hurryWithin    = 2 * time.Second
+	hurrySublevels = 10
+)
+
+// A Pacer spreads out one database's spills, flushes and compactions. Go has no
+// priorities, so at full speed they take cores and disk from grants in bursts.
+type Pacer struct {
+	hurry atomic.Bool
+}
+
+// job returns a function for one goroutine to call often.
+func (p *Pacer) job() (breathe func()) {
+	began := time.Now()
+	return func() {
+		if time.Since(began) > stint && !p.hurry.Load() {
+			time.Sleep(rest)
+			began = time.Now()
+		}
+	}
+}
+
+// File paces whoever writes to a file.
+func (p *Pacer) File(f vfs.File) vfs.File { return pacedFile{f, p.job()} }
+
+type pacedFile struct {
+	vfs.File
+	breathe func()
+}
+
+func (f pacedFile) Write(data []byte) (int, error) {
+	f.breathe()
+	return f.File.Write(data)
+}
