@@ -124,7 +124,7 @@ func settings(s config.LocalPostgres) []string {
 		"cluster_name=" + s.Name, "listen_addresses=" + host, "port=" + port, "unix_socket_directories=",
 		"synchronous_standby_names=ANY 1 (*)", "wal_retrieve_retry_interval=200ms",
 		"max_connections=500", fmt.Sprintf("shared_buffers=%dMB", buffersMiB),
-		"wal_buffers=64MB", "max_wal_size=4GB", "checkpoint_timeout=15min", "random_page_cost=1.1", "jit=off",
+		"wal_buffers=64MB", "max_wal_size=16GB", "checkpoint_timeout=15min", "random_page_cost=1.1", "jit=off",
 		"autovacuum_naptime=5s", "autovacuum_max_workers=6", "autovacuum_vacuum_cost_limit=2000",
 		// A new database has no log segments to recycle. Every commit would wait while
 		// the primary, and then the standbys, filled the next one with zeros.
