@@ -33,9 +33,13 @@ func init() {
 			}
 			// The heap is small, and would be collected many times a second. It has
 			// the half of cache_mib that buffers writes, and the calls in progress.
+			rowsMiB := c.CacheMiB / 2
+			if c.Engine == config.EnginePostgres {
+				rowsMiB = c.CacheMiB // its whole cache is on the heap
+			}
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetGCPercent(400)
-				debug.SetMemoryLimit(int64(768+c.CacheMiB/2) << 20)
+				debug.SetMemoryLimit(int64(768+rowsMiB) << 20)
 			}
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {
