@@ -4,13 +4,17 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
 const (
-	mendPage = 512
+	mendPage = 2048
+	// asksAtOnce lets the pins and stamps of a page share commits.
+	asksAtOnce = 128
 	// A loss takes three rounds to cross a link, and a chain has few of those.
 	maxRounds = 4 * catalog.MaxDepth
 )
@@ -19,19 +23,22 @@ const (
 // the bucket, and then lets them grant. It returns what each has dropped, or
 // nothing if there was nothing to settle. It can be cut short and run again.
 func Settle(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
+	// Shard 0 finishes last, so it speaks for all. It also has the true list of shards.
+	first, err := peers.SettleShard(ctx, &api.SettleShardRequest{FinishAt: new(int64(-1))}) // which only asks
+	if err != nil || !first.Unsettled {
+		return nil, err
+	}
 	var last []*api.SettleShardResponse
 	for range maxRounds {
-		// Shard 0 finishes last, so it speaks for all. It also has the true list of shards.
-		first, err := peers.SettleShard(ctx, &api.SettleShardRequest{})
-		if err != nil || !first.Unsettled {
-			return nil, err
-		}
 		round := make([]*api.SettleShardResponse, first.Shards)
-		round[0] = first
-		if err := onOtherShards(ctx, len(round), func(ctx context.Context, shard uint32) (err error) {
-			round[shard], err = peers.SettleShard(ctx, &api.SettleShardRequest{Shard: shard})
-			return err
-		}); err != nil {
+		passes, passing := errgroup.WithContext(ctx)
+		for shard := range first.Shards {
+			passes.Go(func() (err error) {
+				round[shard], err = peers.SettleShard(passing, &api.SettleShardRequest{Shard: shard})
+				return err
+			})
+		}
+		if err := passes.Wait(); err != nil {
 			return nil, err
 		}
 		// The counts are durable, so a change shows even if its pass was repeated, or was somebody else's.
@@ -103,17 +110,15 @@ func (s *Shard) askOthers(ctx context.Context, page catalog.MendPage) error {
 	for _, id := range page.Lost {
 		s.Log.Warn("the restore drops a snapshot whose chain is not whole", "snapshot", id)
 	}
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(asksAtOnce)
 	for _, pin := range page.Links {
-		if err := s.pinAgain(ctx, pin); err != nil {
-			return err
-		}
+		asks.Go(func() error { return s.pinAgain(ctx, pin) })
 	}
 	for _, name := range page.Names {
-		if err := s.stampAgain(ctx, name); err != nil {
-			return err
-		}
+		asks.Go(func() error { return s.stampAgain(ctx, name) })
 	}
-	return nil
+	return asks.Wait()
 }
 
 func (s *Shard) pinAgain(ctx context.Context, pin catalog.LinkPin) error {

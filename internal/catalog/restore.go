@@ -91,7 +91,7 @@ func (tx *Tx) AcceptRestore(accepted bool) error {
 
 // A pass goes through these. A parent's serial is below its children's, so one
 // pass drops all that rests on a lost layer within the shard.
-var mended = []byte{tableLayer, tableSnapshot, tableHold, tableName}
+var mended = []byte{tableLinkTo, tableKeeper, tableHold, tableName}
 
 // A MendPage says where a pass has got to, and what it must ask other shards.
 // The zero value starts a pass.
@@ -115,12 +115,25 @@ func (tx *Tx) Mend(last MendPage, limit int) MendPage {
 	tx.scan(append(in(table), last.after...), in(table).end(), limit, func(k key, _ []byte) {
 		keys = append(keys, append(key(nil), k...))
 	})
+	var usable map[uint64]bool
+	if table == tableKeeper && len(keys) > 0 {
+		usable = tx.usableIn(keys[0].serialAt(1), keys[len(keys)-1].serialAt(1))
+	}
 	for _, k := range keys {
 		switch table {
-		case tableLayer:
-			tx.mendLayer(k.lastSerial(), &page)
-		case tableSnapshot:
-			tx.mendSnapshot(ids.Snapshot{Shard: tx.shard, Serial: k.lastSerial()}, &page)
+		case tableLinkTo:
+			var link pointer
+			tx.get(k, &link)
+			tx.mendLink(link.to, &page)
+		case tableKeeper:
+			if serial := k.lastSerial(); usable[k.serialAt(1)] {
+				continue
+			} else if k[1+8] == byHead {
+				tx.mendSnapshot(ids.Snapshot{Shard: tx.shard, Serial: serial}, &page)
+			} else if child, found := tx.row(serial); found {
+				tx.drop(child)
+				delete(usable, serial)
+			}
 		case tableHold:
 			tx.mendHold(ids.Hold{Shard: tx.shard, Holder: k.holderAt(1), Serial: k.lastSerial()})
 		case tableName:
@@ -137,16 +150,24 @@ func (tx *Tx) Mend(last MendPage, limit int) MendPage {
 	return page
 }
 
-func (tx *Tx) mendLayer(serial uint64, page *MendPage) {
-	switch l, _ := tx.row(serial); {
-	case l.isLink && l.State == Sealed:
-		page.Links = append(page.Links, LinkPin{l.Parent, l.token})
-	case l.isLink && l.State == Open: // its request died with the old cluster
-		tx.condemn(l)
-	case l.keeps != 0 && !l.stray && l.State != Deleted:
-		if parent, found := tx.row(l.keeps); !found || !parent.State.usable() {
-			tx.drop(l)
+// usableIn finds the usable layers and links in a range. Reading them in order
+// is many times faster than looking up each one's parent.
+func (v *View) usableIn(first, last uint64) map[uint64]bool {
+	usable := map[uint64]bool{}
+	v.scan(layerKey(first), layerKey(last).end(), math.MaxInt, func(k key, data []byte) {
+		if len(data) > 0 && LayerState(data[0]).usable() {
+			usable[k.lastSerial()] = true
 		}
+	})
+	return usable
+}
+
+func (tx *Tx) mendLink(serial uint64, page *MendPage) {
+	switch l, _ := tx.row(serial); l.State {
+	case Sealed:
+		page.Links = append(page.Links, LinkPin{l.Parent, l.token})
+	case Open: // its request died with the old cluster
+		tx.condemn(l)
 	}
 }
 
