@@ -35,7 +35,58 @@ Three smaller things, all by reasoning:
 **Leaders were handed to the frozen node.** Gossip takes 2 s to call a node silent. Until then it is ready and leads
 nothing, so it is the best heir. Each such handover stopped a healthy shard for an election timeout, and the next try
 waited 10 s, so the leaders stayed uneven. An heir must now have answered a heartbeat in the last 150 ms.
+The runs below then showed one handover that failed, to a node that had just thawed and was far behind. So an heir
+must also have acknowledged nearly all of the log.
 
 **A node's return cost more than its loss.** After a thaw or a healed partition, every shard with a replica there
-stalled for 0.5 to 1.4 s. The follower answers seconds of queued heartbeats at once, and for each answer the leader
+stalled, the slowest for 0.5 to 2 s. The follower answers seconds of queued heartbeats at once, and for each answer the leader
 reads it the same 10 ms of log. Answers that come within 25 ms of the last are now dropped.
+
+## Measured
+
+Six nodes in network namespaces, 12 shards, 2,000 references a second, with the nodes, the store and the generator
+on eight cores and their files in memory. A run kills, freezes and cuts off a node twice each, for 7 s. Three runs
+of each commit, side by side and alternating cores. The figures are slowest pins in ms, over six faults. No run had
+a miss or a violation. This is not the 8,000 a second on separate machines that the problem was seen at.
+
+| | 80cf9c5 | 75cd6bf |
+|---|--:|--:|
+| Killed, its shards | 821–976 | 379–695 |
+| Frozen, its shards | 706–1,023 | 494–634 |
+| Cut off, its shards | 792–1,072 | 474–746 |
+| Frozen or cut off, any other shard | 36–757; over 600 in 10 of 12 | 24–156 |
+| Killed, any other shard | 53–96 | 36–107 |
+| It is thawed or reconnected, any shard | 529–1,973 | 116–503 |
+| It is restarted, any shard | 129–381 | 143–314 |
+| Handover until the new epoch: median, 90th percentile | 19, 582 | 16, 38 |
+
+With next to no fault (the 0.1% below), a second's slowest pin there is mostly 20 to 70 ms. Leaders were even 2 to 5 s after
+the start, within 2.5 s of a fault, and mostly within 5 s of a return. Twice before and once after, they stayed uneven for longer
+than I watched, which was 6 or 8 s.
+
+**Still there.** While a follower catches up, pins take 100 to 500 ms for a second or two, probably because the leader
+reads its log for it between commits. And on a starved machine, before ties were broken, one failover took 1.4 s. A second
+round of election is still possible, and can pass a second.
+
+**A slow disk.** Each node's file system was frozen in turn, at 1,000 a second (one run each, on a busy machine,
+just before 75cd6bf landed). Six freezes of 400 ms began no new epoch on either side. Six of 700 ms began 19 before and
+none after. A disk that hung for 3 s lost its leaders on both. With all six disks frozen together four times, for somewhat
+over 400 and 700 ms, there were 20 and 50 before, and 10 and 35 after.
+
+## The stalls of 270 and 510 ms
+
+[trunk.md](trunk.md) left these unexplained. Our timers of 250 and 500 ms look guilty, but by reading they are not: the SDK's
+only cut a call short after a change of leader, the trunk's only sends a ping, and a failed handover is logged. So I dropped
+packets at random on the nodes' port, in the same setting, for 33 s, one run each:
+
+| Loss | | Seconds with a pin over 200 ms | Their slowest pins, ms | p99, ms |
+|---|---|--:|---|--:|
+| 0.1% | 80cf9c5 | 0 | | 28 |
+| 0.1% | 75cd6bf | 0 | | 32 |
+| 1% | 80cf9c5 | 18 | 14 from 208 to 231; 344, 487, 647, 651 | 137 |
+| 1% | 75cd6bf | 0 | at most 103 in any second | 23 |
+
+A loss that TCP can only find by its timer costs 200 ms and a round trip, and all calls on the connection wait. That
+gives the same picture, one cluster of stalls and a few at two or three times that, and those machines had counted hundreds of
+timeouts. But it gives 215 and not 270, so this is **likely and not proven**. Our sockets now ask for a least timeout
+of 20 ms (`TCP_RTO_MIN_US`). At 1% loss a node sent as many segments again as before, 0.6%.

@@ -43,3 +43,14 @@ leader restarts. It then removed two voters, and writes were again on one disk
 (`TestAnUnheardNodeMayWantMoreReplicas`). Keeping the setting on disk would not help a leader with a new
 disk. Now, while a node that is not yet replaced has never been heard, only an even number of voters is
 reduced. So a move still completes, and a shard keeps a three or a five that it has reached.
+
+## What torture found
+
+`testing.rebuild_kib` keeps 1,200 entries of log and slows rebuilds down. At 256 KiB a second they took only seconds, so the
+ninth shape has 64, where they take from 5 s to over a minute. Neither first run broke a promise (185 and 129 faults), but
+the second's logs had "another rebuild is under way" 31 times, from one leader to one follower.
+
+Dragonboat forgets a rebuild when it is elected again, or hears late that an earlier one has failed, and asks for another.
+Each refusal also made it shun that follower for a while, heartbeats included. A second request now waits for the first and
+shares its outcome (`TestASecondRebuildOfOneReplicaWaitsForTheFirst`). With that, a rebuild can outlast its sender's
+re-election, so it ends only when another replica leads, or after 5 s with no leader.

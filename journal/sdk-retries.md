@@ -25,6 +25,8 @@ One goroutine looks at the list of tries every 50 ms, so a call has no timer. Wh
 
 Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed leader after about 0.55 s. `Check` and `DryRunMark` are exempt from all three rules.
 
+Rule 2 has since lost its 500 ms ([failover.md](failover.md)).
+
 The first tests of rules 1 and 2 could not fail. With either rule switched off they still passed, because rule 3 rescued the call. They now read from the error which rule made the cut, and each fails without its rule.
 
 On three real nodes (`TestJobGoesOnWithoutAnyOneNode`, six workers, a busy machine), no call failed. Every shard had finished seven more rounds of the job 1.0 to 1.5 s after a node was killed, and 1.7 s after one was frozen; with no fault that took 0.8 s.

@@ -45,5 +45,5 @@ alone became rare but did not vanish (two in the next four runs), and twice a si
 half a second with nothing slow on its node. A watchdog that dumps stacks was added for the next run,
 and the stall did not come back. The 30-minute run on 12 machines had 24 seconds with a p99 over
 50 ms and no fault in them, many with a slowest pin near 270 or 510 ms. The nodes logged nothing at the six
-that I looked up, and each had counted hundreds of TCP timeouts, so I suspect lost packets. **Those stalls
-are unexplained.**
+that I looked up, and each had counted hundreds of TCP timeouts, so I suspect lost packets. [failover.md](failover.md) has
+what came of that.

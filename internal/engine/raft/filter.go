@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/lni/dragonboat/v4/raftpb"
@@ -36,23 +38,44 @@ func (r *replica) allow(m *pb.Message) bool {
 		r.leaderCommit.Store(m.Commit)
 	case pb.Heartbeat:
 		r.heardLeader.Store(true)
+	case pb.ReplicateResp:
+		if m.To == r.id && !m.Reject && m.LogIndex > 0 {
+			r.progress(m.From).acked.Store(m.LogIndex)
+		}
 	case pb.HeartbeatResp:
 		// A follower that was away answers seconds of heartbeats at once, and for
 		// each answer the leader would read it the same part of the log again.
 		if m.To == r.id {
-			if r.silence(m.From) < raftTickMillis*time.Millisecond {
+			p := r.progress(m.From)
+			if p.silence() < raftTickMillis*time.Millisecond {
 				return false
 			}
-			r.answered.Store(m.From, time.Now())
+			p.answered.Store(new(time.Now()))
 		}
 	}
 	return true
 }
 
-// silence returns how long ago a follower last answered a heartbeat.
-func (r *replica) silence(id uint64) time.Duration {
-	at, _ := r.answered.LoadOrStore(id, time.Time{})
-	return time.Since(at.(time.Time))
+// A progress is what a leader last heard from a follower. Dragonboat knows it
+// too, but does not tell.
+type progress struct {
+	answered atomic.Pointer[time.Time] // a heartbeat
+	acked    atomic.Uint64
+}
+
+func (r *replica) progress(id uint64) *progress {
+	p, found := r.followers.Load(id)
+	if !found {
+		p, _ = r.followers.LoadOrStore(id, new(progress))
+	}
+	return p.(*progress)
+}
+
+func (p *progress) silence() time.Duration {
+	if at := p.answered.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return math.MaxInt64
 }
 
 // A candidacy is a replica's asking whether it could win an election.

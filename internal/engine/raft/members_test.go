@@ -131,3 +131,18 @@ func TestTheLastFounderIsRemoved(t *testing.T) {
 	c.want(0, "k", "v")
 	c.want(1, "k", "v")
 }
+
+func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	leader := c.write(0, "k", "v")
+	heir := c.others(leader)[0]
+	c.isolate(raftPath, heir) // by gossip it stays alive
+	time.Sleep(2 * heirHeard)
+	st := steward{replica: leader.engine.Load().running(0)}
+	if st.handOver(&shard{}, heir.url, resignRetry) {
+		t.Error("the lead was offered to it")
+	}
+}

@@ -48,7 +48,7 @@ type replica struct {
 	leader       atomic.Pointer[raftio.LeaderInfo]
 	leaderCommit atomic.Uint64
 	heardLeader  atomic.Bool // since run last looked
-	answered     sync.Map    // replica ID → when it last answered a heartbeat
+	followers    sync.Map    // replica ID → *progress
 	stood        atomic.Pointer[candidacy]
 	installing   atomic.Int32 // rebuilds
 	ready        atomic.Bool

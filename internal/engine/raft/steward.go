@@ -84,7 +84,8 @@ func (st *steward) handOver(s *shard, to string, retry time.Duration) bool {
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
 		return false
 	}
-	if st.silence(id) > heirHeard {
+	// One that has just thawed answers at once, and its report still says that it is ready.
+	if p := st.progress(id); p.silence() > heirHeard || p.acked.Load()+readyLag < st.log.Status().Commit {
 		return false
 	}
 	st.handedOver = time.Now()
