@@ -21,7 +21,7 @@ Only the last was built. Measured with 20,000 holders from one client, on three 
 | The first heartbeat of all 20,000, 15 s | 199 and 158 | 1.0 and 0.9 |
 | Steady, about 2,200 a second, 40 s | 9.0 and 9.6 | 0.74 and 0.83 |
 
-So the log does not notice them. The leader does: about 300 µs of CPU for a heartbeat, which is more than was expected and was not profiled. They are plain HTTP requests; carrying them on a trunk is the first thing to try.
+So the log does not notice them. The leader does: about 300 µs of CPU for a heartbeat, which is more than was expected and was not profiled. They were plain HTTP requests then. They now go on a trunk, which has not been timed.
 
 Each run then killed the leader and stopped 100 holders. In the second, exactly those 100 became suspects, 60.4 s after the new leader began. In the first there was another election 49 s later, and no suspect by the end at 75 s. That is the price of keeping times in memory: leaders that change faster than `suspect_after` suspect nobody.
 

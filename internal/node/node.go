@@ -115,7 +115,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	protocols.SetUnencryptedHTTP2(true)
 	s := &http.Server{
 		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096},
+		// Enough that a shard's failover does not clog a busy connection. With more,
+		// net/http slows down, and clients open no other (journal/stock-clients.md).
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024},
 		// Close does not reach upgraded connections.
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}

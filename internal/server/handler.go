@@ -31,6 +31,7 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompressMinBytes(maxRequest), // replies are mostly checksums
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(door.intercept)),
 	)
 	mount := func(prefix string, service http.Handler) { mux.Handle(prefix, screen(service)) }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
@@ -46,7 +45,6 @@ func check(req *http.Request) error {
 	name := strings.ReplaceAll(strings.TrimPrefix(req.URL.Path, "/"), "/", ".")
 	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
 	if method, ok := found.(protoreflect.MethodDescriptor); ok && isJSON {
-		lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
 		if err := lenient.Unmarshal(body, dynamicpb.NewMessage(method.Input())); err != nil {
 			return api.Errorf(api.InvalidArgument, "request: it is not a %s in JSON: %v", method.Input().Name(), err)
 		}

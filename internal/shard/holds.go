@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -71,7 +72,8 @@ func (s *Shard) release(ctx context.Context, req *api.ReleaseRequest, release fu
 	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
 }
 
-// ListShardHolds lists a holder's holds on this shard.
+// ListShardHolds lists a holder's holds on this shard. The scan may wade through
+// many that have ended, so it comes after the commit, where no grant waits for it.
 func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
 	f, req := newForm("list"), shardReq.Request
 	holder := field(f, "holder", req.GetHolder(), ids.ParseHolder)
@@ -80,18 +82,16 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if f.err != nil {
 		return nil, f.err
 	}
-	holds, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Hold, error) {
-		if !tx.Issued(holder) {
-			return nil, catalog.UnknownHolder
-		}
-		return tx.Holds(holder.Number, after.Serial, size+1), nil
-	})
-	reply := &api.ListHoldsResponse{}
+	if issued, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.Issued(holder), nil }); !issued {
+		return nil, cmp.Or[error](err, catalog.UnknownHolder)
+	}
+	view, reply := s.Arbiter.Committed(), &api.ListHoldsResponse{}
+	holds := view.Holds(holder.Number, after.Serial, size+1)
 	if len(holds) > size {
 		holds, reply.NextPageToken = holds[:size], holds[size-1].ID.String()
 	}
 	for _, h := range holds {
 		reply.Holds = append(reply.Holds, holdReply(h, req.Holder))
 	}
-	return reply, err
+	return reply, view.Err()
 }

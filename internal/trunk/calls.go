@@ -41,6 +41,22 @@ func (c *Client) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequ
 	return call(ctx, c, deleteSnapshot, req, c.RepositoryServiceClient.DeleteSnapshot)
 }
 
+func (c *Client) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
+	return call(ctx, c, seal, req, c.RepositoryServiceClient.Seal)
+}
+
+func (c *Client) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	return call(ctx, c, getLayer, req, c.RepositoryServiceClient.GetLayer)
+}
+
+func (c *Client) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
+	return call(ctx, c, getSnapshot, req, c.RepositoryServiceClient.GetSnapshot)
+}
+
+func (c *Client) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	return call(ctx, c, heartbeat, req, c.RepositoryServiceClient.Heartbeat)
+}
+
 func (c *Client) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
 	return call(ctx, c, addForwarded, req, c.PeerServiceClient.AddForwarded)
 }

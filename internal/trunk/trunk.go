@@ -22,7 +22,7 @@ const Path = "/trunk"
 
 // protocol changes with the frames or the numbers of the methods. A client
 // that is refused uses plain calls.
-const protocol = "tidemark-trunk/2"
+const protocol = "tidemark-trunk/3"
 
 // A frame is the size of its payload, the number of its call, a kind, and the payload.
 const headerSize = 4 + 4 + 1
@@ -36,6 +36,10 @@ const (
 	addLayers
 	publish
 	deleteSnapshot
+	seal
+	getLayer
+	getSnapshot
+	heartbeat
 	addForwarded
 	pinForLink
 	releaseLink

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"bytes"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+var lenient = protojson.UnmarshalOptions{DiscardUnknown: true}
+
+// jsonCodec is protojson with a short cut for chains, on which it would spend
+// more than the rest of the call takes (journal/stock-clients.md).
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Unmarshal(data []byte, into any) error {
+	return lenient.Unmarshal(data, into.(proto.Message))
+}
+
+func (c jsonCodec) Marshal(reply any) ([]byte, error) { return c.MarshalAppend(nil, reply) }
+
+// MarshalAppend lets Connect lend a buffer.
+func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
+	var chain []*api.Layer
+	switch r := reply.(type) {
+	case *api.PinResponse:
+		chain, reply = r.Chain, &api.PinResponse{Hold: r.Hold, PackedChain: r.PackedChain}
+	case *api.GetSnapshotResponse:
+		chain, reply = r.Chain, &api.GetSnapshotResponse{Snapshot: r.Snapshot}
+	}
+	b, err := protojson.MarshalOptions{}.MarshalAppend(b, reply.(proto.Message))
+	if err != nil || len(chain) == 0 {
+		return b, err
+	}
+	b = append(member(b[:len(b)-1], "chain"), '[')
+	for _, l := range chain {
+		if b, err = appendLayer(b, l); err != nil {
+			return nil, err
+		}
+		b = append(b, ',')
+	}
+	return append(b[:len(b)-1], "]}"...), nil
+}
+
+// appendLayer leaves any but a usual layer to protojson.
+func appendLayer(b []byte, l *api.Layer) ([]byte, error) {
+	spec, get := l.Spec, l.Transfer
+	if spec.GetSize() == 0 || spec.PartSize != 0 || len(get.GetHeaders()) > 0 || !verbatim(spec.Kind) || !verbatim(get.GetUrl()) {
+		return protojson.MarshalOptions{}.MarshalAppend(b, l)
+	}
+	b = text(text(append(b, '{'), "id", l.Id), "parent", l.Parent)
+	b = text(append(member(b, "spec"), '{'), "kind", spec.Kind)
+	b = append(text(text(b, "size", strconv.FormatInt(spec.Size, 10)), "sha256", spec.Sha256), '}')
+	b = text(text(b, "state", api.LayerState_name[int32(l.State)]), "key", l.Key)
+	if get != nil {
+		b = append(text(append(member(b, "transfer"), '{'), "url", get.Url), '}')
+	}
+	return append(b, '}'), nil
+}
+
+// verbatim reports whether s is ASCII that JSON need not escape, as IDs, keys and checksums are.
+func verbatim(s string) bool {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
+}
+
+// member starts a member of the object that b has begun.
+func member(b []byte, name string) []byte {
+	if !bytes.HasSuffix(b, []byte("{")) {
+		b = append(b, ',')
+	}
+	return append(append(append(b, '"'), name...), `":`...)
+}
+
+func text(b []byte, name, value string) []byte {
+	if value == "" {
+		return b
+	}
+	return append(append(append(member(b, name), '"'), value...), '"')
+}
