@@ -34,6 +34,7 @@ type audit struct {
 	recorder
 	retries atomic.Int64
 	storms  time.Duration // how long faults go on
+	done    atomic.Bool   // ends them sooner
 
 	ctx         context.Context // ends with the patience
 	working     context.Context // ends once the users have
@@ -79,7 +80,7 @@ func (a *audit) judge(t *testing.T, work ...string) {
 	for _, rule := range rules {
 		broken := rule.check(r)
 		if violations += len(broken); len(broken) > 0 {
-			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(3, len(broken))])
+			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(10, len(broken))])
 		}
 	}
 	t.Logf("verdict: %d violations of %d rules in %d events", violations, len(rules), len(r))
@@ -143,7 +144,7 @@ func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 	a.distant = connect(client.Config{NodeHTTP: &http.Client{Transport: slowPins{a.https.Transport}}})
 }
 
-func (a *audit) stormy() bool { return time.Since(a.began) < a.storms }
+func (a *audit) stormy() bool { return time.Since(a.began) < a.storms && !a.done.Load() }
 
 // repeat starts a user, who works at least once, and until the faults end.
 func (a *audit) repeat(rest time.Duration, work func()) {

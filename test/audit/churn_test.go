@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
 var (
@@ -235,7 +236,11 @@ func (a *audit) anyhow(method string, req fields, reply any) string {
 	if rand.N(3) > 0 {
 		return a.call(method, req, reply)
 	}
-	call := reflect.ValueOf(a.sdk.Raw()).MethodByName(method)
+	return a.onTrunk(a.sdk, method, req, reply)
+}
+
+func (a *audit) onTrunk(sdk *client.Client, method string, req fields, reply any) string {
+	call := reflect.ValueOf(sdk.Raw()).MethodByName(method)
 	request := reflect.New(call.Type().In(1).Elem())
 	text, _ := json.Marshal(req) // as in try
 	a.local(protojson.Unmarshal(text, request.Interface().(proto.Message)))
@@ -348,10 +353,10 @@ func (c *churn) see(s saved) {
 }
 
 // fetch reads a layer from the store, and returns whether it was there.
-func (c *churn) fetch(from layer, sum string) bool {
-	e := c.begin(event{Op: "fetch", Layer: from.ID, Want: sum, Err: noAnswer})
-	c.until(func() bool {
-		switch status, body := c.send(plain, 5*time.Second, http.MethodGet, from.Transfer.URL, from.Transfer.Headers, nil); status {
+func (a *audit) fetch(from layer, sum string) bool {
+	e := a.begin(event{Op: "fetch", Layer: from.ID, Want: sum, Err: noAnswer})
+	a.until(func() bool {
+		switch status, body := a.send(plain, 5*time.Second, http.MethodGet, from.Transfer.URL, from.Transfer.Headers, nil); status {
 		case http.StatusOK:
 			e.Err, e.Got = "", digest(body)
 		case http.StatusNotFound:
@@ -359,7 +364,7 @@ func (c *churn) fetch(from layer, sum string) bool {
 		}
 		return e.Err != noAnswer
 	})
-	return c.end(e).Err == ""
+	return a.end(e).Err == ""
 }
 
 // stop ends a VM, which first reads its head, since that would go first, and

@@ -226,13 +226,18 @@ func (a *audit) remove(id string) {
 // interrupted is the error of a command that the audit itself ended.
 const interrupted = "interrupted"
 
+func (a *audit) cli(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(a.ctx, a.binary, args...)
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+a.cluster.Path(), "TIDEMARK_CREDENTIAL="+a.credential, "TIDEMARK_HOLDER=", "TIDEMARK_STATE="+filepath.Join(a.dir, "state"))
+	return cmd
+}
+
 // command runs the CLI, and returns its output and how it failed. A signal, if
 // there is one, comes at any moment of a typical run.
 func (a *audit) command(signal os.Signal, args ...string) (out, failure string) {
 	var stdout, stderr strings.Builder
-	cmd := exec.CommandContext(a.ctx, a.binary, args...)
+	cmd := a.cli(args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+a.cluster.Path(), "TIDEMARK_CREDENTIAL="+a.credential, "TIDEMARK_HOLDER=", "TIDEMARK_STATE="+filepath.Join(a.dir, "state"))
 	if err := cmd.Start(); err != nil {
 		return "", err.Error()
 	}

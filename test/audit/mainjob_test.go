@@ -35,19 +35,18 @@ func TestMainJob(t *testing.T) {
 		a.crashAgents("crashing1")
 		a.crashAgents("crashing2")
 	}
-	a.mainJob(t, a.stormy)
+	a.mainJob(t, a.newChurn())
 }
 
 // mainJob churns, and then waits for the other users and the cluster's health.
-func (a *audit) mainJob(t *testing.T, goOn func() bool) {
-	c := a.newChurn()
+func (a *audit) mainJob(t *testing.T, c *churn) {
 	a.users.Go(func() {
-		for time.Sleep(time.Second); goOn(); time.Sleep(2 * time.Second) {
+		for time.Sleep(time.Second); a.stormy(); time.Sleep(2 * time.Second) {
 			c.fenceOne()
 		}
 	})
 	t.Logf("the load began at %v", a.began)
-	c.run(goOn)
+	c.run(a.stormy)
 	a.users.Wait()
 	a.heal()
 	for _, n := range list[named](a, "ListNames", "names", fields{}) {

@@ -1,9 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +12,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/config"
 )
 
 // settle waits until a comparison finds no difference, and keeps its last finding.
@@ -59,17 +61,18 @@ func each[T any](items []T, step func(T)) {
 	_ = g.Wait() // the steps record their failures
 }
 
+func s3Client(store config.Store) (*minio.Client, error) {
+	scheme, host, _ := strings.Cut(store.URL, "://")
+	return minio.New(host, &minio.Options{
+		Creds: credentials.NewStaticV4(store.AccessKey, store.SecretKey, ""), Secure: scheme == "https", Region: store.Region,
+	})
+}
+
 // objects returns the size of each layer in the buckets, by its key.
 func (a *audit) objects() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	for _, store := range a.file.Stores() {
-		at, err := url.Parse(store.URL)
-		if err != nil {
-			return nil, err
-		}
-		s3, err := minio.New(at.Host, &minio.Options{
-			Creds: credentials.NewStaticV4(store.AccessKey, store.SecretKey, ""), Secure: at.Scheme == "https", Region: store.Region,
-		})
+		s3, err := s3Client(store.Store)
 		if err != nil {
 			return nil, err
 		}
@@ -163,21 +166,45 @@ func (a *audit) unlikeCounts(layers, bytes, snapshots, holds int) func() string 
 	}
 }
 
-// askWhy is about a layer that its asker holds. A fence may have ended that.
-func (c *churn) askWhy(h hold, by string) {
+// why returns the snapshots, holds and holders that are said to keep a layer,
+// and whether there are said to be more.
+func (a *audit) why(id string) (keepers map[string]bool, holders []withID, more bool) {
 	var reply struct {
-		Relatives []struct{ Holds []hold }
-		Holders   []withID
+		Relatives []struct {
+			Snapshots, Holds []withID
+			More             bool
+		}
+		Holders []withID
 	}
-	e := c.begin(event{Op: "why", Name: "it names a hold and its holder", Hold: h.ID})
-	e.Err = c.call("AdminService/ExplainLayer", fields{"layer": h.Layer}, &reply)
-	named := slices.Contains(reply.Holders, withID{by}) && slices.ContainsFunc(reply.Relatives, func(r struct{ Holds []hold }) bool {
-		return slices.ContainsFunc(r.Holds, func(other hold) bool { return other.ID == h.ID })
-	})
-	if !named && slices.Contains(c.holds(by), h.ID) {
-		e.Got = fmt.Sprint(reply)
+	a.must("AdminService/ExplainLayer", fields{"layer": id}, &reply)
+	keepers = map[string]bool{}
+	for _, r := range reply.Relatives {
+		for _, k := range append(r.Snapshots, r.Holds...) {
+			keepers[k.ID] = true
+		}
+		more = more || r.More
 	}
-	c.end(e)
+	return keepers, reply.Holders, more
+}
+
+// askWhy is about a layer that its asker holds. A fence may have ended that.
+func (a *audit) askWhy(h hold, by string) {
+	keepers, holders, _ := a.why(h.Layer)
+	if named := keepers[h.ID] && slices.Contains(holders, withID{by}); named || slices.Contains(a.holds(by), h.ID) {
+		a.note(event{Op: "why", Name: "it names a hold and its holder", Hold: h.ID, Got: fmt.Sprint(named), Want: "true"})
+	}
+}
+
+// askWhoKeeps is for when nothing changes.
+func (a *audit) askWhoKeeps(id string, truth []string) {
+	said, _, more := a.why(id)
+	want := map[string]bool{}
+	for _, keeper := range truth {
+		if said[keeper] || !more {
+			want[keeper] = true
+		}
+	}
+	a.note(event{Op: "why", Name: "it names all that keep a layer", Layer: id, Got: differ(want, said)})
 }
 
 // reckon requires that exactly the snapshots and holds are left that the record
@@ -188,13 +215,13 @@ func (c *churn) reckon() {
 	for _, e := range r.of("layer") {
 		keys[e.Layer] = e.Got
 	}
-	left, heads := map[string]bool{}, map[string]bool{}
+	left, heads, keepers := map[string]bool{}, map[string]bool{}, map[string][]string{}
 	for _, e := range grants(r, "hold", "add", "save") {
-		if id := e.Hold; l.until(e) == never {
-			if id == "" {
-				id = e.Snapshot
-			}
+		if id := cmp.Or(e.Hold, e.Snapshot); l.until(e) == never {
 			left[id], heads[e.Got] = true, true
+			for kept := e.Got; kept != ""; kept = l.parent[kept] {
+				keepers[kept] = append(keepers[kept], id)
+			}
 		}
 	}
 	holds := 0
@@ -213,10 +240,8 @@ func (c *churn) reckon() {
 	})
 
 	reachable := map[string]bool{}
-	for id := range heads {
-		for ; id != ""; id = l.parent[id] {
-			reachable[keys[id]] = true
-		}
+	for id := range keepers {
+		reachable[keys[id]] = true
 	}
 	c.settle("the bucket has exactly the reachable layers", c.unlikeBucket(reachable))
 	sizes, err := c.objects()
@@ -226,6 +251,7 @@ func (c *churn) reckon() {
 		bytes += int(sizes[key])
 	}
 	c.settleAs("status", "it counts what is left", c.unlikeCounts(len(reachable), bytes, len(left)-holds, holds))
+	each(slices.Collect(maps.Keys(keepers)), func(id string) { c.askWhoKeeps(id, keepers[id]) })
 
 	var read sync.Map
 	reader := c.register("reader", token())

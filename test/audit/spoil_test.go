@@ -81,8 +81,11 @@ var lies = map[string]map[string]record{
 		"a release is forgotten":     inTurn(aHold, anEnd, changed(aHold, func(*event) {})),
 		"a hold ends by itself":      inTurn(aHold, changed(aHold, func(e *event) { e.Over = true })),
 	},
-	"P6 unique IDs":           {"a hold twice": inTurn(aHold, aHold), "a key twice": inTurn(aRoot, event{Op: "layer", Layer: "other", Got: "key1"})},
-	"status and why are true": {"a wrong count": inTurn(event{Op: "status", Got: "too many"})},
+	"P6 unique IDs":                    {"a hold twice": inTurn(aHold, aHold), "a key twice": inTurn(aRoot, event{Op: "layer", Layer: "other", Got: "key1"})},
+	"status and why are true":          {"a wrong count": inTurn(event{Op: "status", Got: "too many"})},
+	"nobody gets further than allowed": {"a host deletes": inTurn(event{Op: "trespass", Want: denied})},
+	"attach serves what was pushed":    {"other bytes": inTurn(event{Op: "nbd", Want: "a", Got: "b"})},
+	"operators are obeyed":             {"a replica stays": inTurn(event{Op: "steer", Want: "0", Got: "1"})},
 	"deletions are on record": {
 		"a lost entry":     inTurn(aRoot, aRead),
 		"a lost reason":    inTurn(aFence, event{Op: "on record", Name: "h"}, aRead),
