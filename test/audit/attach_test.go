@@ -85,6 +85,7 @@ func TestAttach(t *testing.T) {
 // attach ends with Ctrl-C, or with the host's fence.
 func (a *audit) attach(fenced bool) {
 	holder, l := a.register("attached"+token(), "1"), a.newLineage(false)
+	l.stored = fenced
 	for range 1 + rand.N(5) {
 		before := l.snapshot
 		if l.push(nil); before != "" {

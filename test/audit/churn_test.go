@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -184,8 +186,10 @@ func (j *job) work() {
 		j.rescue(s)
 	case n < 385:
 		j.rescue(choose(j.churn, &j.dead))
-	case n < 398:
+	case n < 396:
 		j.abandon()
+	case n < 398:
+		j.abandonParts()
 	default:
 		j.deepChain()
 	}
@@ -420,6 +424,19 @@ func (j *job) abandon() {
 	j.save(head, unsent)
 	j.release(draft.Hold.ID)
 	j.later(func() { j.upload(draft, contents) })
+}
+
+// abandonParts has an upload in parts begun, and sends none of them.
+func (j *job) abandonParts() {
+	part := sha256.Sum256([]byte(token()))
+	draft, ok := j.ask(event{Op: "add"}, "AddLayers", fields{"presign": true, "layers": []fields{{
+		"kind": "disk", "size": 16 << 20, "sha256": digest(append(part[:], part[:]...)),
+		"partSize": 8 << 20, "partSha256": slices.Repeat([]string{hex.EncodeToString(part[:])}, 2),
+	}}})
+	if ok {
+		j.note(event{Op: "layer", Layer: draft.Hold.Layer, Got: draft.Layers[0].Key})
+		j.release(draft.Hold.ID)
+	}
 }
 
 // deepChain makes a chain that is full, deletes it, and walks it from the root

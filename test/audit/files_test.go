@@ -38,6 +38,7 @@ type lineage struct {
 	*audit
 	dir      string
 	large    bool // some of its layers go up in parts
+	stored   bool // no file is all zeros, which would need no store
 	snapshot string
 	files    contents
 }
@@ -67,7 +68,7 @@ func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
 	for left := rand.N(6); left >= 0; left-- {
 		from := rand.N(size) / block * block
 		some := data[from:min(size, from+block*(1+rand.N(100)))]
-		if clear(some); left == 0 || rand.N(3) > 0 { // a file of zeros would need no store
+		if clear(some); l.stored && left == 0 || rand.N(3) > 0 {
 			crypto.Read(some)
 		}
 		_, err = file.WriteAt(some, int64(from))

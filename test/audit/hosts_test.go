@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -74,7 +75,7 @@ func (a *audit) watchHosts() {
 	a.repeat(200*time.Millisecond, func() {
 		a.look("")
 		for holder, hold := range quiet {
-			a.lookAtHold(holder, hold)
+			a.lookAtHolds(holder, hold)
 		}
 	})
 	a.repeat(0, a.die)
@@ -112,9 +113,10 @@ func (a *audit) look(host string) (state string) {
 	return e.Got
 }
 
-func (a *audit) lookAtHold(holder, hold string) (held bool) {
-	e := a.begin(event{Op: "holds", Holder: holder, Want: hold})
-	e.Got = strings.Join(a.holds(holder), " ")
+func (a *audit) lookAtHolds(holder string, holds ...string) (held bool) {
+	inOrder := func(ids []string) string { return strings.Join(slices.Sorted(slices.Values(ids)), " ") }
+	e := a.begin(event{Op: "holds", Holder: holder, Want: inOrder(holds)})
+	e.Got = inOrder(a.holds(holder))
 	return a.end(e).Got != ""
 }
 
@@ -131,18 +133,24 @@ func (a *audit) nap(holder string) {
 func (a *audit) die() {
 	name := dying + token()
 	holder, l := a.register(name, "1"), a.newLineage(false)
+	l.stored = true
 	l.push(nil)
-	vm := l.open(holder, -1) // a cache could have all of it, and never miss the layers
-	if vm == nil {
+	vm, cached := l.open(holder, -1), l.open(holder, 256<<10) // a cache may have all of it, and never miss the layers
+	if vm == nil || cached == nil {
 		return
 	}
 	defer vm.close()
+	defer cached.close()
 	a.remove(l.snapshot)
 	a.beat(holder)
 	a.await("a dead host is fenced, and its layers go", func() bool {
-		reads, holds := vm.read(), a.lookAtHold(holder, vm.hold.ID())
+		cached.read()
+		reads, holds := vm.read(), a.lookAtHolds(holder, vm.hold.ID(), cached.hold.ID())
 		return a.look(name) == "fenced" && !holds && !reads
 	})
+	for range 10 {
+		cached.read()
+	}
 	e := a.begin(event{Op: "zombie", Holder: holder, Want: "holder_fenced holder_fenced"})
 	e.Got = a.call("Heartbeat", fields{"holder": holder}, nil) + " " +
 		a.call("Pin", fields{"token": token(), "holder": holder, "layer": vm.hold.Head()}, nil)

@@ -38,13 +38,12 @@ func TestReshaping(t *testing.T) {
 }
 
 func (c *churn) reshape() {
-	exit := func(args ...string) string {
-		_, failure := c.command(nil, args...)
-		code, _, _ := strings.Cut(failure, ":")
-		return code
+	refused := func(node *local.Process) {
+		_, failure := c.command(nil, "node", "drain", node.URL)
+		c.expect("steer", "a drain that leaves two nodes is refused", strings.Contains(failure, "would be left") || failure == "?", true)
 	}
 	first, second := c.cluster.Nodes()[0], c.cluster.Nodes()[1]
-	c.expect("steer", "a drain that leaves two nodes is refused", exit("node", "drain", first.URL) != "", true)
+	refused(first)
 	fenced := c.register("fenced before the new shards", "1")
 	c.fence(fenced)
 
@@ -73,13 +72,13 @@ func (c *churn) reshape() {
 		return empty
 	})
 
-	c.expect("steer", "drain", exit("node", "drain", second.URL), "")
+	c.mustRun("node", "drain", second.URL)
 	c.awaitShape("a drained node has no replica", 6, "abc", second.URL)
-	c.expect("steer", "remove", exit("node", "remove", first.URL, "--yes"), "")
+	c.mustRun("node", "remove", first.URL)
 	c.local(emptyDisk(first))
 	c.awaitShape("two zones are left", 6, "bcc", first.URL, second.URL)
-	c.expect("steer", "a second drain is refused", exit("node", "drain", c.cluster.Nodes()[2].URL) != "", true)
-	c.expect("steer", "undrain", exit("node", "undrain", second.URL), "")
+	refused(c.cluster.Nodes()[2])
+	c.mustRun("node", "undrain", second.URL)
 	c.awaitShape("an undrained node is used", 6, "abc", first.URL)
 }
 

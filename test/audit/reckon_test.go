@@ -68,7 +68,7 @@ func s3Client(store config.Store) (*minio.Client, error) {
 	})
 }
 
-// objects returns the size of each layer in the buckets, by its key.
+// objects returns the size of each layer in the buckets, by its key, and the uploads that are open.
 func (a *audit) objects() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	for _, store := range a.file.Stores() {
@@ -79,6 +79,11 @@ func (a *audit) objects() (map[string]int64, error) {
 		for o := range s3.ListObjectsIter(a.ctx, store.Bucket, minio.ListObjectsOptions{Prefix: "layers/", Recursive: true}) {
 			if sizes[o.Key] = o.Size; o.Err != nil {
 				return nil, o.Err
+			}
+		}
+		for u := range s3.ListIncompleteUploads(a.ctx, store.Bucket, "layers/", true) {
+			if sizes["an upload to "+u.Key] = 0; u.Err != nil {
+				return nil, u.Err
 			}
 		}
 	}
