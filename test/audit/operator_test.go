@@ -38,9 +38,19 @@ func TestReshaping(t *testing.T) {
 }
 
 func (c *churn) reshape() {
+	order := func(duty string, node *local.Process) (refused bool) {
+		e := c.begin(event{Op: "call", Name: "node " + duty})
+		if _, e.Err = c.command(nil, "node", duty, node.URL); strings.Contains(e.Err, "other nodes are up and in service") {
+			return true
+		}
+		c.end(e)
+		return false
+	}
 	refused := func(node *local.Process) {
-		_, failure := c.command(nil, "node", "drain", node.URL)
-		c.expect("steer", "a drain that leaves two nodes is refused", strings.Contains(failure, "would be left") || failure == "?", true)
+		c.expect("steer", "a drain that leaves two nodes is refused", order("drain", node), true)
+	}
+	obeyed := func(duty string, node *local.Process) { // a node that is down does not count
+		c.await("node "+duty, func() bool { return !order(duty, node) })
 	}
 	first, second := c.cluster.Nodes()[0], c.cluster.Nodes()[1]
 	refused(first)
@@ -72,13 +82,13 @@ func (c *churn) reshape() {
 		return empty
 	})
 
-	c.mustRun("node", "drain", second.URL)
+	obeyed("drain", second)
 	c.awaitShape("a drained node has no replica", 6, "abc", second.URL)
-	c.mustRun("node", "remove", first.URL)
+	obeyed("remove", first)
 	c.local(emptyDisk(first))
 	c.awaitShape("two zones are left", 6, "bcc", first.URL, second.URL)
 	refused(c.cluster.Nodes()[2])
-	c.mustRun("node", "undrain", second.URL)
+	obeyed("undrain", second)
 	c.awaitShape("an undrained node is used", 6, "abc", first.URL)
 }
 
