@@ -276,7 +276,7 @@ func (c *churn) compare(chain []layer, head *link) bool {
 	}
 	parent := ""
 	for _, l := range head.chain() {
-		want, parent = fmt.Appendln(want, l.id, parent, l.sum, "LAYER_STATE_SEALED"), l.id
+		want, parent = fmt.Appendln(want, l.id, parent, l.sum, sealed), l.id
 	}
 	e := event{Op: "chain", Layer: head.id}
 	if string(got) != string(want) {
@@ -316,14 +316,13 @@ func (c *churn) release(id string) {
 	c.end(e)
 }
 
-// upload returns whether no PUT can still be on its way.
-func (c *churn) upload(draft granted, contents []string) (settled bool) {
-	settled = true
+func (c *churn) upload(draft granted, contents []string) {
 	for i, l := range draft.Layers {
 		// A holder that is being fenced may get no URL.
-		settled = l.Transfer.URL != "" && c.put(l.Transfer, contents[i]) && settled
+		if l.Transfer.URL != "" && !c.put(l.Transfer, contents[i]) {
+			c.note(event{Op: "put again", Layer: l.ID})
+		}
 	}
-	return settled
 }
 
 func (j *job) extend(parent *link, n int) (saved, bool) {
@@ -392,6 +391,7 @@ func (j *job) resume(s saved) {
 
 // rescue names a chain that is being deleted, in each way there is.
 func (j *job) rescue(s saved) {
+	defer j.lookAtEnd(s.head)
 	switch rand.N(6) {
 	case 0:
 		j.resume(s)
@@ -408,6 +408,18 @@ func (j *job) rescue(s saved) {
 			j.resume(again)
 			j.keep(again)
 		}
+	}
+}
+
+// lookAtEnd notes the states of a chain's last two layers, the parent first.
+func (c *churn) lookAtEnd(head *link) {
+	all := head.chain()
+	for _, l := range all[max(0, len(all)-2):] {
+		var reply struct{ Layer layer }
+		e := c.begin(event{Op: "state", Layer: l.id})
+		e.Err = c.anyhow("GetLayer", fields{"layer": l.id}, &reply)
+		e.Got = reply.Layer.State
+		c.end(e)
 	}
 }
 
@@ -446,7 +458,7 @@ func (j *job) deepChain() {
 	if !ok {
 		return
 	}
-	settled := j.upload(draft, contents)
+	j.upload(draft, contents)
 	var vm granted
 	s, ok := j.save(head, "")
 	if ok {
@@ -458,9 +470,6 @@ func (j *job) deepChain() {
 		return
 	}
 	j.stop(vm, head)
-	if !settled {
-		return // a late PUT could bring an object back
-	}
 	j.jobs.Go(func() {
 		e := j.begin(event{Op: "reclaimed", Layer: head.id})
 		j.until(func() bool {

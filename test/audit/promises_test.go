@@ -17,6 +17,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// unsent is the Name of a "save" whose head was not uploaded.
 	unsent = "unsent"
+
+	sealed, condemned, deleted = "LAYER_STATE_SEALED", "LAYER_STATE_CONDEMNED", "LAYER_STATE_DELETED"
 )
 
 func (m moments) at(key string) time.Duration {
@@ -45,7 +47,7 @@ func newLedger(r record) ledger {
 	l.ended = ends.where(func(e event) bool { return e.Err == "" }).
 		firsts(func(e event) (string, time.Duration) { return e.Hold + e.Snapshot + e.Holder, e.End })
 	l.gone = r.firsts(func(e event) (string, time.Duration) {
-		if e.Err == missing || e.Err == "layer_condemned" || e.Err == "not_found" && e.Snapshot == "" {
+		if e.Err == missing || e.Err == "layer_condemned" || e.Got == condemned || e.Got == deleted || e.Err == "not_found" && e.Snapshot == "" {
 			return e.Layer, e.End
 		}
 		return "", 0
@@ -84,7 +86,9 @@ func keptWhile(ops ...string) func(record) record {
 
 func condemnedStaysSo(r record) record {
 	l := newLedger(r)
-	return grants(r, "hold", "add", "save").where(func(e event) bool { return l.broken(e.Got) < e.Start })
+	return grants(r, "hold", "add", "save", "state").where(func(e event) bool {
+		return l.broken(e.Got) < e.Start || e.Got == sealed && l.gone.before(e.Layer, e.Start)
+	})
 }
 
 func retriesAgree(r record) record {
@@ -101,19 +105,13 @@ func retriesAgree(r record) record {
 	})
 }
 
-// leavesGoFirst finds a layer that was read after an ancestor was missing.
-// Once a holder is fenced, its uploads can land late and be read.
+// leavesGoFirst finds a layer that was read, or not yet deleted, after an
+// ancestor was condemned. A PUT that got no answer may bring an object back.
 func leavesGoFirst(r record) record {
-	l := newLedger(r)
-	l.gone = r.of("fetch").where(func(e event) bool { return e.Err == missing }).
-		firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
-	walked := map[string]bool{}
-	for _, e := range r.of("reclaimed") {
-		for id := e.Layer; id != ""; id = l.parent[id] {
-			walked[id] = true
-		}
-	}
-	return grants(r, "fetch").where(func(e event) bool { return walked[e.Layer] && l.broken(e.Layer) < e.Start })
+	l, late := newLedger(r), r.of("put again").firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
+	return grants(r, "fetch", "state").where(func(e event) bool {
+		return e.Got != deleted && late.at(e.Layer) == never && l.broken(l.parent[e.Layer]) < e.Start
+	})
 }
 
 // p99 is of the events' lengths.

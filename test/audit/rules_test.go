@@ -75,6 +75,7 @@ var allowed = map[string][]string{
 	"restore": {interrupted},
 	"squash":  {interrupted},
 	"fetch":   {missing},
+	"state":   {"not_found"},
 }
 
 func nothingElseFails(r record) record {

@@ -53,15 +53,21 @@ var lies = map[string]map[string]record{
 		"other bytes":   inTurn(event{Op: "fetch", Want: "a", Got: "b"}),
 		"a short chain": inTurn(event{Op: "chain", Want: "a b", Got: "b"}),
 	},
-	"P3 protected or refused": {"it lives again": inTurn(aChild, aLoss, aSave)},
+	"P3 protected or refused": {
+		"it is published": inTurn(aChild, aLoss, aSave),
+		"it lives again":  inTurn(aLoss, event{Op: "state", Layer: "root", Got: sealed}),
+	},
 	"P3 same answer": {
 		"a second hold":        inTurn(aHold, changed(aHold, func(e *event) { e.Hold = "b" })),
 		"a refusal is undone":  inTurn(event{Op: "hold", Token: "t", Err: "snapshot_deleted"}, changed(aHold, func(*event) {})),
 		"a live token expires": inTurn(aHold, event{Op: "again", Token: "t", Err: "token_expired", Old: true}),
 		"a young one expires":  inTurn(aHold, anEnd, event{Op: "again", Token: "t", Err: "token_expired"}),
 	},
-	"P4 leaves first": {"the root goes first": inTurn(aChild, aLoss, event{Op: "fetch", Layer: "child"}, event{Op: "reclaimed", Layer: "child"})},
-	"P4 no leak":      {"an object stays": inTurn(event{Op: "leak", Got: differ(nil, map[string]int{"key1": 1})})},
+	"P4 leaves first": {
+		"the root goes first":   inTurn(aChild, aLoss, event{Op: "fetch", Layer: "child"}),
+		"it is condemned early": inTurn(aChild, event{Op: "state", Layer: "root", Got: condemned}, event{Op: "state", Layer: "child", Got: condemned}),
+	},
+	"P4 no leak": {"an object stays": inTurn(event{Op: "leak", Got: differ(nil, map[string]int{"key1": 1})})},
 	"P5 unpaused": {
 		"a slow pin":    {aCalm, {Op: "hold", End: 50 * time.Millisecond}},
 		"a skipped job": {aCalm, {Op: "hold"}, {Op: "skipped"}},
