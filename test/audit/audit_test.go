@@ -74,7 +74,9 @@ func TestAudit(t *testing.T) {
 
 // judge applies the rules. A run that lacks some of the work proves too little.
 func (a *audit) judge(t *testing.T, work ...string) {
-	r := a.soFar()
+	// What began after the patience ran out could only fail, and would bury the cause.
+	deadline, _ := a.ctx.Deadline()
+	r := a.soFar().where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
 	t.Logf("seed %d: %d events, and %d tries with no answer\n%s", *seed, len(r), a.retries.Load(), tally(r))
 	violations := 0
 	for _, rule := range rules {
