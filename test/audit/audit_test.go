@@ -77,6 +77,9 @@ func (a *audit) judge(t *testing.T, work ...string) {
 	// What began after the patience ran out could only fail, and would bury the cause.
 	deadline, _ := a.ctx.Deadline()
 	r := a.soFar().where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
+	if a.ctx.Err() != nil {
+		t.Error("the patience ran out")
+	}
 	t.Logf("seed %d: %d events, and %d tries with no answer\n%s", *seed, len(r), a.retries.Load(), tally(r))
 	violations := 0
 	for _, rule := range rules {
