@@ -103,9 +103,9 @@ torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10) ## Break clusters under load
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
 
-AUDIT := -duration 10m -seed 1
+AUDIT := -duration 10m -seed 1 -rate 200
 .PHONY: audit
-audit: ## Break a cluster under users of names, hosts and files, and check their record; see docs/audit.md
+audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/audit.md
 	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)

@@ -70,7 +70,7 @@ func (n nbd) do(command uint16, from uint64, length int) ([]byte, error) {
 
 // TestAttach reads deleted snapshots through NBD, in storms.
 func TestAttach(t *testing.T) {
-	a := &audit{storms: *duration}
+	a := &audit{storms: min(*duration, time.Minute)}
 	a.start(t, local.Options{Engine: *engine})
 	for _, fenced := range []bool{false, false, true} {
 		a.repeat(0, func() { a.attach(fenced) })

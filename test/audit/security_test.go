@@ -47,6 +47,7 @@ func TestTrespass(t *testing.T) {
 	a.tryRoles(t)
 	a.tryHandshakes(t)
 	a.tryTheStore()
+	a.tryRevokedNode(t)
 	a.tryRevoked(t)
 	a.seekSecrets()
 	a.judge(t, "trespass")
@@ -311,12 +312,9 @@ func (a *audit) tryRevoked(t *testing.T) {
 	a.try(brief.https, time.Second, a.nodes[0], "GetTopology", fields{}, nil) // to open a connection
 	use(stolen, "", a.nodes...)
 
-	issued, err := os.ReadFile(filepath.Join(a.cluster.Authority(), "issued.txt"))
-	a.local(err)
-	ids := regexp.MustCompile(`host-[0-9a-f]{20}`).FindAllString(string(issued), -1)
 	absent, store := a.cluster.Nodes()[2], a.cluster.Stores()[0]
 	a.local(emptyDisk(absent))
-	a.mustRun("certs", "revoke", ids[len(ids)-1], "--yes")
+	a.revokeNewest("host")
 	use(stolen, unauthenticated, a.nodes[:2]...)
 	store.Kill()
 	a.local(absent.Start())
@@ -331,6 +329,30 @@ func (a *audit) tryRevoked(t *testing.T) {
 	a.expect("trespass", "a revocation ends no hold", a.holds(holder), []string{held.Hold.ID})
 	use(a.issue(t, "host", "stolen"), "", a.nodes...)
 	a.local(absent.Ready(a.ctx))
+}
+
+func (a *audit) revokeNewest(role string) {
+	issued, err := os.ReadFile(filepath.Join(a.cluster.Authority(), "issued.txt"))
+	a.local(err)
+	ids := regexp.MustCompile(role+`-[0-9a-f]{20}`).FindAllString(string(issued), -1)
+	a.mustRun("certs", "revoke", ids[len(ids)-1], "--yes")
+}
+
+// tryRevokedNode has a thief use a node's credential, before and after.
+func (a *audit) tryRevokedNode(t *testing.T) {
+	thief := a.issue(t, "node", "127.0.0.1")
+	enters := func(want bool) {
+		for _, node := range a.nodes {
+			for _, method := range []string{"ListHolders", "PeerService/DescribeNode", "AccessService/ListRevoked"} {
+				a.expect("trespass", "a stolen node calls "+method, a.try(thief.https, 5*time.Second, node, method, fields{}, nil) == "", want)
+			}
+			status, _ := a.send(thief.https, 5*time.Second, http.MethodGet, node+"/debug/pprof/", nil, nil)
+			a.expect("trespass", "a stolen node reads a page", status == http.StatusOK, want)
+		}
+	}
+	enters(true)
+	a.revokeNewest("node")
+	enters(false)
 }
 
 // seekSecrets reads all that is shown or logged, also about a store that is down.
