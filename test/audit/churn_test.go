@@ -68,7 +68,7 @@ type churn struct {
 }
 
 func (a *audit) newChurn() *churn {
-	c := &churn{audit: a, slots: make(chan struct{}, min(512, 2**rate))}
+	c := &churn{audit: a, slots: make(chan struct{}, min(512, 2**rate)), over: make(chan struct{})}
 	for i := range 16 {
 		c.holders = append(c.holders, a.register(fmt.Sprint(churned, i), token()))
 	}
@@ -83,7 +83,6 @@ func (a *audit) newChurn() *churn {
 
 // run starts jobs on a schedule, however the others fare, and returns when all have ended.
 func (c *churn) run(goOn func() bool) {
-	c.over = make(chan struct{})
 	for due := time.Since(c.began); goOn(); due += time.Second / time.Duration(*rate) {
 		time.Sleep(due - time.Since(c.began))
 		select {
@@ -96,6 +95,7 @@ func (c *churn) run(goOn func() bool) {
 	}
 	close(c.over)
 	c.jobs.Wait()
+	c.over = make(chan struct{})
 }
 
 // later runs a step after a while, usually a short one, or when the run is over.
