@@ -46,9 +46,10 @@ func (a *audit) breakNodesAndDisks() {
 	some := func() []*local.Process { return a.cluster.Nodes()[random.IntN(3):][:1] }
 	targets := []target{{"a node", some, harms}, {"all nodes", a.cluster.Nodes, harms}}
 	if *engine == config.EngineRaft {
-		targets = append(targets,
-			target{"a node", some, []harm{{"empty the disk of", emptyDisk, (*local.Process).Start}}},
-			target{"a node", some, []harm{{"outvote with the old disk of", a.outvote, a.startAll}}})
+		old := target{"a node", some, []harm{{"outvote with the old disk of", a.outvote, a.startAll}}}
+		targets = append(targets, old, target{"a node", some, []harm{{"empty the disk of", emptyDisk, (*local.Process).Start}}})
+		time.Sleep(time.Second)
+		a.strike(random, old) // no run is without it
 	}
 	a.storm(random, targets...)
 }
@@ -99,25 +100,29 @@ func (a *audit) firstLeader() (leader []*local.Process) {
 // storm harms one target at a time. Some faults, and some gaps between them,
 // are longer than the silence that makes a suspect.
 func (a *audit) storm(random *rand.Rand, targets ...target) {
-	spell := func() time.Duration {
-		f := random.Float64()
-		return time.Duration(f * f * float64(2*silence))
+	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell(random)) {
+		a.strike(random, targets[random.IntN(len(targets))])
 	}
-	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell()) {
-		t := targets[random.IntN(len(targets))]
-		h := t.harms[random.IntN(len(t.harms))]
-		e, processes := a.begin(event{Op: "fault", Name: h.name + " " + t.name}), t.processes()
-		each := func(step func(*local.Process) error) {
-			for _, p := range processes {
-				if err := step(p); err != nil {
-					e.Err = err.Error()
-				}
+}
+
+func spell(random *rand.Rand) time.Duration {
+	f := random.Float64()
+	return time.Duration(f * f * float64(2*silence))
+}
+
+func (a *audit) strike(random *rand.Rand, t target) {
+	h := t.harms[random.IntN(len(t.harms))]
+	e, processes := a.begin(event{Op: "fault", Name: h.name + " " + t.name}), t.processes()
+	all := func(step func(*local.Process) error) {
+		for _, p := range processes {
+			if err := step(p); err != nil {
+				e.Err = err.Error()
 			}
 		}
-		each(h.do)
-		time.Sleep(spell())
-		each(h.undo)
-		each(func(p *local.Process) error { return p.Ready(a.ctx) })
-		a.end(e)
 	}
+	all(h.do)
+	time.Sleep(spell(random))
+	all(h.undo)
+	all(func(p *local.Process) error { return p.Ready(a.ctx) })
+	a.end(e)
 }
