@@ -316,15 +316,21 @@ func (a *audit) tryRevoked(t *testing.T) {
 	a.local(emptyDisk(absent))
 	a.revokeNewest("host")
 	use(stolen, unauthenticated, a.nodes[:2]...)
-	store.Kill()
-	a.local(absent.Start())
-	for range 30 {
-		reason := a.try(stolen.https, 100*time.Millisecond, absent.URL, "GetTopology", fields{}, nil)
-		a.expect("trespass", "a node that has seen no list lets somebody in", reason == "", false)
-		time.Sleep(100 * time.Millisecond)
+	returns := func() {
+		store.Kill()
+		a.local(absent.Start())
+		for range 20 {
+			reason := a.try(stolen.https, 100*time.Millisecond, absent.URL, "GetTopology", fields{}, nil)
+			a.expect("trespass", "a node that has no list lets somebody in", reason == "", false)
+			time.Sleep(100 * time.Millisecond)
+		}
+		a.local(store.Start())
+		use(stolen, unauthenticated, a.nodes...)
 	}
-	a.local(store.Start())
-	use(stolen, unauthenticated, a.nodes...)
+	returns()
+	absent.Kill()
+	a.local(os.Remove(filepath.Join(absent.Dir, "revoked"))) // with the rest of its disk, it needs no store to serve
+	returns()
 	a.expect("trespass", "an expired credential", a.try(brief.https, time.Second, a.nodes[0], "GetTopology", fields{}, nil) == "", false)
 	a.expect("trespass", "a revocation ends no hold", a.holds(holder), []string{held.Hold.ID})
 	use(a.issue(t, "host", "stolen"), "", a.nodes...)
