@@ -180,7 +180,11 @@ func (j *job) work() {
 		j.resume(choose(j.churn, &j.live))
 	case n < 350:
 		s := j.doom()
-		j.jobs.Go(func() { j.remove(s.id) })
+		j.jobs.Go(func() {
+			j.remove(s.id)
+			time.Sleep(rand.N(100 * time.Millisecond))
+			j.lookAtEnd(s.head)
+		})
 		time.Sleep(rand.N(rand.N(300*time.Millisecond) + 1))
 		j.due = 0
 		j.rescue(s)
@@ -391,7 +395,6 @@ func (j *job) resume(s saved) {
 
 // rescue names a chain that is being deleted, in each way there is.
 func (j *job) rescue(s saved) {
-	defer j.lookAtEnd(s.head)
 	switch rand.N(6) {
 	case 0:
 		j.resume(s)
