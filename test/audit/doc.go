@@ -1,6 +1,5 @@
-// Package audit checks, from outside, the promises that torture does not:
-// names, prune, the journal, heartbeats, the fence agent, files, lazy reads and
-// backups.
+// Package audit checks Tidemark's promises from outside, and shares no code
+// with torture.
 //
 // Users work while processes fail, and write down what they sent and got. The
 // rules then read that record. The SDK and the CLI are used only where they

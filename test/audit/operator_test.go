@@ -127,6 +127,10 @@ func TestStatus(t *testing.T) {
 			}
 			return fmt.Sprint("it should say ", words, ": ", out, failure)
 		})
+		if a.ctx.Err() != nil {
+			a.judge(t)
+			t.FailNow()
+		}
 	}
 	status, nodes := []string{"status"}, a.cluster.Nodes()
 	unwell := func(what string, words ...string) {
