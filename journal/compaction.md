@@ -41,7 +41,7 @@ The baseline marks at 250,000 layers a second on each shard, back to back, which
 a second kept the nodes at 3.6 cores. The rest between pages is now doubled. That is a trade and
 not a gain: a full mark takes twice as long, 72 s for 200 million rows on 24 shards.
 
-## The next bottleneck
+## The next bottleneck, as it looked then
 
 At 25,000 a second the profile is flat: point reads 20% (13% of all samples are in the memtable's skip
 list, for reads and writes), applying 12%, the collector 7%, presigning 5%, the HEAD before sealing 4.5%,
@@ -50,7 +50,7 @@ tree altogether, so that a put and its delete cancel in memory.
 
 On twelve machines it is one hot shard: a pin must commit where its layer is, so the top template's pins,
 and their releases, all pass through one arbiter. Pinning through the links that other shards already have to
-that template would spread them.
+that template would spread them. [write-back.md](write-back.md) and [hot-shard.md](hot-shard.md) say what came of both.
 
 ## Memory is not what the setting says
 

@@ -46,4 +46,27 @@ The first scaling runs used 2-core machines, and found 1,145, about 3,000 and 2,
 12 of them. p99 was 35 ms at any rate. I guessed that goroutines in `fsync` were holding both of Go's
 processors, but `GOMAXPROCS=8` changed nothing. A shard commits as often as it can, however few requests
 there are, so six replicas and the machine's own tunnel kept two cores two-thirds busy at 1,100 a second.
-Use few shards on small machines. A floor on the time between commits is the thing to try.
+Use few shards on small machines.
+
+## Fewer commits, and fewer packets
+
+On 4-core machines about half of the CPU went to costs that are fixed for a commit or a packet: syncs, system calls,
+wake-ups, and the tunnel. Two changes followed.
+
+**A follower hears of a commit with the next entries**, and not in a message of its own, which it would also answer. That
+halves Raft's packets. With the arbiter's cache, which landed beside it, three machines at 9,000 a second went from 6.4 and 6.1
+cores to 5.7 and 5.5. The two were not timed apart.
+
+**A busy shard waits between commits.** Twelve 4-core machines at 33,000 a second, 20 s each, on builds just before 714df69:
+
+| Least time between commits | Pin p50 | Pin p99 |
+|---|--:|--:|
+| None | 10.4, 11.1 | 79, 68 |
+| 5 ms | 10.0 | 44 |
+| 0.2 ms for each decision in the last group, up to 4 ms | 10.6, 9.2, 10.6 | 46, 34, 51 |
+| The same, up to 8 ms | 12.2 | 36 |
+| **0.75 ms times the square root of that number, up to 8 ms** (40 s each) | 10.0, 9.9 | 34, 30 |
+
+A fixed floor would make a lone caller wait on an idle cluster. A wait in proportion to the group feeds on itself: it
+is nothing below 5,000 decisions a second, and the most above. The square root settles at a wait in proportion to the
+rate. It costs closed loops something: 64 callers went from 6,600 pins a second to 5,300 in one noisy run, while 1 and 8 lost nothing.
