@@ -2,6 +2,7 @@ package raft
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ type retention struct {
 	// The rest belongs to checkpoint.
 	indexes []uint64 // of the checkpoints that the log still reaches
 	written uint64   // the log's size at the last one
+	extra   uint64   // bytes before the next, or a shard's replicas would all spill at once
 	pending *dragonboat.RequestState
 }
 
@@ -51,11 +53,11 @@ func (r *replica) checkpoint() {
 	if len(t.indexes) > 0 {
 		previous = t.indexes[len(t.indexes)-1]
 	}
-	grown := written-t.written >= tuning.checkpointBytes || applied-previous >= tuning.checkpointEntries
+	grown := written-t.written >= tuning.checkpointBytes+t.extra || applied-previous >= tuning.checkpointEntries
 	if applied == previous || !grown && len(t.indexes) <= keep {
 		return
 	}
-	t.indexes, t.written = append(t.indexes, applied), written
+	t.indexes, t.written, t.extra = append(t.indexes, applied), written, rand.N(tuning.checkpointBytes/4)
 	var opts dragonboat.SnapshotOption
 	if excess := len(t.indexes) - keep; excess > 0 {
 		opts = dragonboat.SnapshotOption{OverrideCompactionOverhead: true, CompactionIndex: t.indexes[excess-1]}
