@@ -51,7 +51,21 @@ For 1 GiB on ext4 and 32 cores, at a load average of about 20 to 25, two runs ea
 
 **A wrong guess:** that hashing and zstd would be the cost. About half of the CPU went on writers waiting in the kernel for
 one file's lock. A mutex in front of the file halved the CPU, and made a restore perhaps a tenth slower. The one scratch
-file is now the floor of packing (0.43 of 0.48 s); several might halve that, and were not tried.
+file was then the floor of packing (0.43 of 0.48 s), and a push of compressible data had 64% of a plain copy's speed.
+
+So each busy worker now has a scratch file of its own, and they are closed side by side, since freeing a gigabyte of pages
+took a tenth of a second. The layer's bytes are the same. For 2 GiB that compresses to a half, with the file and the store in
+memory, at a load average of 28, alternately:
+
+| Seconds | Pack | Hash | Upload | Close | The whole push |
+|---|--:|--:|--:|--:|--:|
+| One file (`6fad8e2`) | 0.80–0.89 | 0.07–0.08 | 0.78–0.89 | 0.10–0.14 | 1.90, 2.08, 1.86 |
+| One for each worker (as in `44a3da4`) | 0.45–0.56 | 0.06–0.09 | 0.83–0.93 | 0.03–0.04 | 1.59, 1.48, 1.61 |
+
+At a load of over 40, three earlier pairs took 6.8, 1.7 and 2.4 s against 2.1, 1.5 and 4.0. On a quiet machine the push has
+[112% of a plain copy](../docs/results/files.md). It needs 14 CPU-seconds, half of them in zstd and a fifth in SHA-256, so it
+will miss on a few cores. A faster compressor would change the format and store more, and was not tried. Noise hardly uses
+scratch files and gains nothing: it is packed and hashed, and then uploaded whole.
 
 zstd's fastest level stores data without repeats as it is, even hex digits. A test that counted on those shrinking showed it.
 

@@ -1,10 +1,9 @@
 # PostgreSQL as the second engine
 
 **Recommendation: use the built-in engine.** In [the comparison](../docs/results/peers.md) it held
-13,188 and 15,101 references a second. The PostgreSQL engine held no rate for seven seconds at a p99
-of 50 ms, though it lost and mistook nothing. Choose PostgreSQL if you already run one with a failover
-that you trust, want nodes with no state, and can live with a p99 of 100 to 200 ms, or have measured
-better on your own database. We keep both.
+13,188 and 15,101 references a second, and it fails over by itself. The PostgreSQL engine held 10,141
+in one later run. Choose PostgreSQL if you already run one with a failover that you trust, and want
+nodes with no state. We keep both.
 
 ## Reads: a cache that knows what is not there
 
@@ -46,23 +45,49 @@ pooled connections to the dead primary. A new epoch now empties the pool.
 Torture found nothing. Seeds 1, 2 and 3, with `--spares 1 --more-shards 2`, ran for 3, 8 and 1.5
 minutes, with the data in memory. They kill processes, and so do not test PostgreSQL's syncs.
 
-## The stalls, which are not explained
+## The stalls were new log segments
 
-In one run the p99 was 110 to 138 ms at every rate from 1,836 to 7,000 a second, but for two
-one-second steps with 15 and 17 ms. That looks like a stall of a tenth of a second every few seconds.
-The engine writes about 2 KB of log for each reference, so at 3,000/s it fills a 16 MiB segment
-every two or three seconds. The suspects:
+At `503ccc3` the p99 was 110 to 138 ms at every rate from 1,836 to 7,000 a second. The first guess was
+the stores' syncs and the writeback of the load. Moving the stores to memory cured the plain design,
+and not the engine. The second guess was a checkpoint.
 
-- A new database has no segments to recycle, and all three servers fill and sync each new one on the
-  same disk. Against this, the plain design does so too, and held 8,000/s.
-- Loading 2 million layers writes 1.9 GB of log, just short of what starts a checkpoint. So one
-  begins during the run, with its full-page writes.
+Sampling `pg_stat_activity` every 10 ms showed it (`6fad8e2`, 3,000/s, p99 101 ms). The log filled a
+16 MiB segment every 2.1 s. A new database has none to recycle, so an arbiter wrote the next one full of
+zeros while the other eleven waited for the log (`WALInitWrite`, 40 ms). Then both standbys did the
+same, and all twelve waited for them (`SyncRep`, 70 ms). That is 5% of the time, and a p99 allows 1%.
+A lower rate only makes the stalls rarer, which is why the search never found one that held.
 
-The first guess was that the stores' syncs and the writeback of the load were to blame. On a shared
-machine, three quarters of the arbiters' samples were waits for the log or the standbys, while the log
-was a fifth of what the disk wrote. Moving the stores to memory and syncing after the load did cure
-the plain design, and did not cure the engine. Next: sample `wait_event` through a stall on a quiet
-machine, with recycled segments and a disk for each server.
+The checkpoint made it worse. Once it began, full-page writes filled a segment every 0.7 to 0.9 s.
+
+| 6,000/s for 20 s, 1 million layers, once each | Pin p99 | Add p99 | Load average |
+|---|--:|--:|--:|
+| As it was | 60 ms | 73 ms | 44 |
+| Segments of 1 MiB | 79 | 95 | 25 |
+| `wal_init_zero = off` | 48 | 58 | 41 |
+
+The machine was too busy for these to rank the options, and small segments had 10 s with 16 and 20 ms.
+We chose by reasoning. Small segments write as many zeros, in shorter stalls, and can be set only when
+a database is made. Without zeros a segment is made in 0.5 ms, not 11, and a sync takes 0.2 ms, not 0.1
+(a file written by hand, on ext4 with no journal; a journal will cost more). Growing the log before the
+run, so that it recycles, was not tried. `max_wal_size` went from 4 to 16 GB, which was not measured
+alone. A search now sees a checkpoint late or never, and so says nothing of their cost. The plain design
+gets the same servers.
+
+With both settings, a quiet machine had a p99 of 16 to 18 ms at 6,000/s, and 25 to 28 at 12,000.
+
+## What is left
+
+The first quiet search (`69d6851`, with the 16 GB) held 16,971/s for 4 s, then slowed down, and
+ended at 4,082/s with 19 cores busy. The database's waits had not grown. **We did not find the cause.**
+The nodes' cache had probably filled by then, but on a busy machine neither a small cache, nor an overload,
+nor 140 s at 6,000/s raised their CPU or their heap much. Other work on the machine was not ruled out.
+
+Looking for it showed that the heap's limit assumed a cache outside the heap, as Raft's is. It now
+counts this engine's. The comparison also gives both engines `cache_mib = 4096`, because a node that
+leads a third of the shards uses only a third of this cache. The next search (`a40acc1`, which
+also has other gains, such as the arbiter's cache) held 10,141/s. At 12,000
+to 14,000/s the machine was three quarters busy: 9 cores for the nodes, and 5 each for PostgreSQL, the stores and
+the load. Its last two steps failed well below that, and were not looked into.
 
 ## The plain design was better than we thought
 
