@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -33,9 +34,11 @@ const (
 var errUnmentioned = errors.New("the store's reply does not mention the key")
 
 type s3 struct {
-	core   *minio.Core
-	bucket string
-	where  string // for errors
+	core      *minio.Core
+	transport *http.Transport
+	signer    func() (*presigner, error)
+	bucket    string
+	where     string // for errors
 }
 
 // NewS3 returns a bucket of an S3-compatible store. It does not use the network.
@@ -44,24 +47,37 @@ func NewS3(c config.Store) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
+	region := cmp.Or(c.Region, "us-east-1") // without one, the client asks the store
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second,
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
 	core, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:      credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
 		Secure:     u.Scheme == "https",
-		Region:     cmp.Or(c.Region, "us-east-1"), // without one, the client asks the store
-		MaxRetries: 1,                             // this counts the first attempt
-		Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
-			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
-		},
+		Region:     region,
+		MaxRetries: 1, // this counts the first attempt
+		Transport:  transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", c.URL, err)
 	}
-	return &s3{core: core, bucket: c.Bucket, where: c.URL + "/" + c.Bucket}, nil
+	signer := sync.OnceValues(func() (*presigner, error) {
+		// The client knows which stores want the bucket in the host's name.
+		u, err := core.PresignedGetObject(context.Background(), c.Bucket, "key", time.Hour, nil)
+		if err != nil {
+			return nil, err
+		}
+		return &presigner{
+			origin: u.Scheme + "://" + u.Host, host: u.Host, path: strings.TrimSuffix(u.Path, "key"),
+			accessKey: c.AccessKey, secret: c.SecretKey, region: region,
+		}, nil
+	})
+	return &s3{core: core, transport: transport, signer: signer, bucket: c.Bucket, where: c.URL + "/" + c.Bucket}, nil
 }
 
 // OpenAll is NewS3 for each of a repository's stores.
@@ -125,19 +141,25 @@ func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) e
 }
 
 func (s *s3) VerifyParts(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
-	info, err := s.core.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{Checksum: true})
-	text, count, _ := strings.Cut(info.ChecksumSHA256, "-")
+	head, err := s.head(ctx, key)
+	if err != nil {
+		return s.failed("verify", key, err)
+	}
+	text, count, _ := strings.Cut(head.Header.Get(checksumHeader), "-")
 	stored, bad := base64.StdEncoding.DecodeString(text)
 	wantCount := ""
 	if partSize > 0 {
 		wantCount = strconv.Itoa(parts.Count(size, partSize))
 	}
 	switch {
-	case code(err) == minio.NoSuchKey:
+	case head.StatusCode == http.StatusNotFound:
 		// The reply to a HEAD does not say whether the key or the bucket is missing.
 		return s.verifyBytes(ctx, key, size, partSize, sum)
-	case err != nil:
-	case info.Size != size:
+	case head.StatusCode != http.StatusOK:
+		err = errors.New(head.Status)
+	case head.ContentLength < 0:
+		err = errors.New("the store's reply has no size")
+	case head.ContentLength != size:
 		err = ErrMismatch
 	case bad != nil || len(stored) != len(sum) || count != wantCount:
 		// The store has no checksum, or one over other parts.
@@ -146,6 +168,28 @@ func (s *s3) VerifyParts(ctx context.Context, key string, size, partSize int64, 
 		err = ErrMismatch
 	}
 	return s.failed("verify", key, err)
+}
+
+var askForChecksum = map[string]string{"X-Amz-Checksum-Mode": "ENABLED"}
+
+// head is sent for every layer that is sealed, so it goes past the client, which would double its cost.
+func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
+	t, err := s.presign(http.MethodHead, key, nil, askForChecksum, transferLife)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, t.URL, nil)
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range t.Headers {
+		req.Header.Set(name, value)
+	}
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	return resp, resp.Body.Close()
 }
 
 func (s *s3) verifyBytes(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
@@ -250,15 +294,10 @@ func (s *s3) PresignGet(key string, valid time.Duration) (Transfer, error) {
 	return s.presign(http.MethodGet, key, nil, nil, valid)
 }
 
-// presign covers the headers with the signature, so none can be dropped or changed.
 func (s *s3) presign(method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
-	signed := make(http.Header, len(headers))
-	for name, value := range headers {
-		signed.Set(name, value)
-	}
-	u, err := s.core.PresignHeader(context.Background(), method, s.bucket, key, valid, query, signed)
+	signer, err := s.signer()
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)
 	}
-	return Transfer{URL: u.String(), Headers: headers}, nil
+	return Transfer{URL: signer.url(method, key, query, headers, valid), Headers: headers}, nil
 }

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"net/http"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+func TestPresignedURLsAreThoseOfMinio(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, where := range []string{"http://127.0.0.1:7400", "http://store:80", "https://[::1]:443", "https://s3.eu-west-1.amazonaws.com"} {
+			bucket, err := NewS3(config.Store{URL: where, Bucket: "bucket", Region: "eu-west-1", AccessKey: "a+b/c", SecretKey: "secret"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := bucket.(*s3)
+			for _, c := range []struct {
+				method, key string
+				query       url.Values
+				headers     map[string]string
+			}{
+				{"GET", "layers/r/0/a/0-1", nil, nil},
+				{"HEAD", "a b+c%/é?", nil, askForChecksum},
+				{"PUT", "key", url.Values{"uploadId": {"a/b=+"}, "partNumber": {"7"}}, boundTo(5, [32]byte{0xff})},
+			} {
+				time.Sleep(13 * time.Hour) // the key changes each day
+				headers := http.Header{}
+				for name, value := range c.headers {
+					headers.Set(name, value)
+				}
+				want, err := s.core.PresignHeader(t.Context(), c.method, s.bucket, c.key, time.Hour, c.query, headers)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got, err := s.presign(c.method, c.key, c.query, c.headers, time.Hour); err != nil || got.URL != want.String() {
+					t.Errorf("got %s (%v)\nwant %s", got.URL, err, want)
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkPresignPut(b *testing.B) {
+	bucket, err := NewS3(config.Store{URL: "http://127.0.0.1:7400", Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+	for b.Loop() && err == nil {
+		_, err = bucket.PresignPut("layers/0123456789abcdef/0/a/0-0000000000001", 8192, [32]byte{}, time.Hour)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+}
