@@ -1,6 +1,8 @@
 package localstore
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,10 +11,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,46 +28,95 @@ const sumAttribute = "user.sha256"
 // locks a directory while it finds an inode for a file, which can take long.
 const stagingDirs = 16
 
-// files keeps each object as a file. Three rules make it safe in a power cut:
+// maxLogged is the size up to which an object goes through the log.
+const maxLogged = 128 << 10
+
+// files keeps each object as a file, and has two ways to make it safe in a
+// power cut. A large object is synced:
 //
 //  1. A file's bytes and checksum are durable before it gets its name.
 //  2. Its key stays locked until the name is durable too.
 //  3. An earlier run may have been killed between the two, so a directory and
 //     those above it are synced before this run first answers from it.
 //
+// A small one is logged, and most are removed before their file reaches the disk:
+//
+//  4. Its directory is durable before its record, and that before its file gets its name.
+//  5. A record stays until the file that it speaks of, or its absence, is durable.
+//  6. A key that has records gets one that cancels them before it is synced.
+//
+// And for both, because e2fsck gives a directory to the first name that it finds
+// for its inode, which on ext4 without a journal may be a removed file's:
+//
+//  7. Before a new directory is relied on, all earlier removals are durable.
+//
 // Directories are never removed, so a PUT or LIST cannot lose one to a DELETE.
 type files struct {
 	bucket, staging string // directories
-	sync            func(*os.File) error
+	disk            *guardedDisk
+	log             *log
 
-	serial  atomic.Uint64
-	seed    maphash.Seed
-	keys    [1 << 14]sync.RWMutex
-	settled sync.Map // of directories that rule 3 has been applied to
-	// broken is set when a name could not be made durable. After a failed
-	// sync, a later one that succeeds proves nothing.
-	broken atomic.Pointer[error]
+	serial   atomic.Uint64
+	seed     maphash.Seed
+	keys     [1 << 14]sync.RWMutex
+	settled  sync.Map      // of directories that rule 3 has been applied to
+	removing chan struct{} // bounds the removals under way
+	cramped  atomic.Bool   // a write has found the disk full
+
+	// For rule 7.
+	thinned sync.Map // of directories that names are removed from
+	dirsMu  sync.Mutex
+	newDirs bool
 }
 
-func openFiles(dir, bucket string, sync func(*os.File) error) (*files, error) {
-	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), sync: sync, seed: maphash.MakeSeed()}
-	if err := errors.Join(os.RemoveAll(f.staging), os.Mkdir(f.staging, 0o700), os.MkdirAll(f.bucket, 0o755)); err != nil {
+func openFiles(dir, bucket string, d disk) (_ *files, err error) {
+	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), seed: maphash.MakeSeed()}
+	f.removing = make(chan struct{}, together)
+	f.disk = &guardedDisk{disk: d, onFailure: f.distrustCache}
+	f.newDirs = true // an earlier run may have made some
+	if err := errors.Join(os.MkdirAll(f.bucket, 0o755), f.emptyStaging()); err != nil {
 		return nil, err
 	}
-	scatterSubdirs(f.staging)
-	for i := range stagingDirs {
-		if err := os.Mkdir(fmt.Sprint(f.staging, "/", i), 0o700); err != nil {
-			return nil, err
+	if f.log, err = openLog(filepath.Join(dir, ".log"), f.disk); err != nil {
+		return nil, err
+	}
+	f.thinned.Store(f.log.dir, true)
+	for _, s := range f.log.list() {
+		for dir := range s.names {
+			f.thinned.Store(filepath.Clean(f.path(dir)), true)
 		}
 	}
 	// The directories above the bucket may be new too. One that we may not read is not.
 	for d := f.bucket; d != "/"; {
 		d = filepath.Dir(d)
-		if err := f.syncDir(d); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := f.disk.syncDir(d); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
 	}
-	return f, nil
+	return f, f.recover()
+}
+
+// emptyStaging keeps the directories, because one that is gone cannot be synced for rule 7.
+func (f *files) emptyStaging() error {
+	if err := os.MkdirAll(f.staging, 0o700); err != nil {
+		return err
+	}
+	scatterSubdirs(f.staging)
+	for i := range stagingDirs {
+		dir := fmt.Sprint(f.staging, "/", i)
+		f.thinned.Store(dir, true)
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		left, err := os.ReadDir(dir)
+		for _, entry := range left {
+			err = errors.Join(err, f.takeName(filepath.Join(dir, entry.Name()), os.Remove))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scatterSubdirs asks ext4 to put a directory's subdirectories, and so their
@@ -99,31 +152,54 @@ func openFile(path string, flags int) (*os.File, error) {
 	}
 }
 
-// put stores what body gives, if accept agrees with its size and checksum.
-// Unless it may replace an object, it fails with fs.ErrExist if there is one.
-func (f *files) put(key string, body io.Reader, replace bool, accept func(size int64, sum []byte) error) error {
-	return f.store(key, replace, func(file *os.File) ([]byte, error) {
-		size, sum, err := fill(file, body)
-		if err != nil {
-			return nil, err
-		}
-		return sum, accept(size, sum)
-	})
+// put stores what body gives, which should be size bytes, if accept agrees with
+// their count and checksum. Unless it may replace an object, it fails with
+// fs.ErrExist if there is one.
+func (f *files) put(key string, body io.Reader, size int64, replace bool, accept func(size int64, sum []byte) error) error {
+	if size > maxLogged || len(f.log.list()) >= maxSegments {
+		return f.store(key, replace, func(file *os.File) ([]byte, error) {
+			size, sum, err := fill(file, body)
+			if err != nil {
+				return nil, err
+			}
+			return sum, accept(size, sum)
+		})
+	}
+	buffer := bodies.Get().(*bytes.Buffer)
+	defer bodies.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(io.LimitReader(body, size+1)); err != nil {
+		return err
+	}
+	data := buffer.Bytes()
+	sum := sha256.Sum256(data)
+	if err := accept(int64(len(data)), sum[:]); err != nil {
+		return err
+	}
+	return f.stage(writing(data, sum), func(staged *os.File) error { return f.publishLogged(staged.Name(), key, data, replace) })
 }
 
-// store is put for a function that writes the object and returns its checksum.
-func (f *files) store(key string, replace bool, write func(*os.File) ([]byte, error)) error {
-	file, err := f.create()
-	if err != nil {
-		return err
+var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// A writer writes an object to a file and returns its checksum.
+type writer func(*os.File) ([]byte, error)
+
+func writing(data []byte, sum [sha256.Size]byte) writer {
+	return func(file *os.File) ([]byte, error) {
+		_, err := file.Write(data)
+		return sum[:], err
 	}
-	defer unix.Unlink(file.Name()) // the next start removes whatever is left
-	err = f.stage(file, write)
-	file.Close()
-	if err != nil {
-		return err
-	}
-	return f.publish(file.Name(), key, replace)
+}
+
+// store is put for an object that is synced.
+func (f *files) store(key string, replace bool, write writer) error {
+	return f.stage(write, func(staged *os.File) error {
+		// If this fails, only a file that nobody has heard of is in doubt.
+		if err := f.disk.disk.sync(staged); err != nil {
+			return err
+		}
+		return f.publishSynced(staged.Name(), key, replace)
+	})
 }
 
 // create returns a new file in a staging directory.
@@ -142,7 +218,24 @@ func fill(file *os.File, body io.Reader) (size int64, sum []byte, err error) {
 	return size, hash.Sum(nil), err
 }
 
-func (f *files) stage(file *os.File, write func(*os.File) ([]byte, error)) error {
+// stage writes a new file and its checksum, for publish to give it a name.
+func (f *files) stage(write writer, publish func(*os.File) error) (err error) {
+	defer func() {
+		if diskFull(err) {
+			f.cramped.Store(true)
+		}
+	}()
+	file, err := f.create()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		_ = unix.Unlink(file.Name()) // the next start removes whatever is left
+		if err != nil {
+			f.disk.disown(file)
+		}
+		file.Close()
+	}()
 	sum, err := write(file)
 	if err != nil {
 		return err
@@ -150,72 +243,175 @@ func (f *files) stage(file *os.File, write func(*os.File) ([]byte, error)) error
 	if err := unix.Fsetxattr(int(file.Fd()), sumAttribute, sum, 0); err != nil {
 		return fmt.Errorf("record the checksum: %w", err)
 	}
-	return f.sync(file)
+	return publish(file)
 }
 
-func (f *files) publish(staged, key string, replace bool) error {
+func diskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func (f *files) publishLogged(staged, key string, data []byte, replace bool) error {
 	lock := f.lock(key)
 	lock.Lock()
 	defer lock.Unlock()
-
-	// Renames between directories share one lock for the whole file system. Links do not.
-	name := unix.Link
-	if replace {
-		name = unix.Rename
+	if err := f.mayWrite(key, replace); err != nil {
+		return err
 	}
+	if err := f.provideDir(filepath.Dir(f.path(key))); err != nil {
+		return err
+	}
+	if err := f.log.append(stored, key, data).wait(); err != nil {
+		return err
+	}
+	return f.name(staged, key, replace)
+}
+
+func (f *files) publishSynced(staged, key string, replace bool) error {
+	lock := f.lock(key)
+	lock.Lock()
+	defer lock.Unlock()
+	if err := f.mayWrite(key, replace); err != nil {
+		return err
+	}
+	dir := filepath.Dir(f.path(key))
+	if f.log.mentions(key) { // rule 6
+		if err := errors.Join(f.syncFile(key), f.syncNames(dir)); err != nil {
+			return err
+		}
+		if err := f.log.append(synced, key, nil).wait(); err != nil {
+			return err
+		}
+	}
+	if err := f.name(staged, key, replace); err != nil {
+		return err
+	}
+	return f.syncNames(dir)
+}
+
+// mayWrite fails with fs.ErrExist if a key has an object that must stay.
+func (f *files) mayWrite(key string, replace bool) error {
+	if replace {
+		return nil
+	}
+	var stat unix.Stat_t
 	path := f.path(key)
-	dir := filepath.Dir(path)
+	if err := unix.Lstat(path, &stat); err == unix.ENOENT {
+		return nil
+	} else if err != nil {
+		return &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return cmp.Or(f.settle(filepath.Dir(path)), fs.ErrExist)
+}
+
+// name makes a staged file the object of a key.
+func (f *files) name(staged, key string, replace bool) error {
+	// Renames between directories share one lock for the whole file system. Links do not.
+	name, path := unix.Link, f.path(key)
+	if replace {
+		name = func(from, to string) error {
+			return f.takeName(to, func(to string) error { return unix.Rename(from, to) })
+		}
+	}
 	err := name(staged, path)
 	if err == unix.ENOENT {
-		f.settled.Delete(dir) // in case someone removed it by hand
-		if err = os.MkdirAll(dir, 0o755); err == nil {
+		if err = f.makeDir(filepath.Dir(path)); err == nil {
 			err = name(staged, path)
 		}
 	}
-	switch err {
-	case nil:
-		if err := f.syncDir(dir); err != nil {
-			f.settled.Delete(dir)
-			return err
-		}
-		return f.settle(dir)
-	case unix.EEXIST:
-		if err := f.settle(dir); err != nil {
-			return err
-		}
-		return fs.ErrExist
+	if err != nil {
+		return fmt.Errorf("name %s: %w", path, err)
 	}
-	return fmt.Errorf("name %s: %w", path, err)
+	return nil
 }
 
-// settle applies rule 3 to a directory.
+// provideDir makes a directory, if need be, and settles it. A replay could not
+// do that: without a journal, an unsynced directory can come back as a file.
+func (f *files) provideDir(dir string) error {
+	if _, done := f.settled.Load(dir); done {
+		return nil
+	}
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		if err := f.makeDir(dir); err != nil {
+			return err
+		}
+	}
+	return f.settle(dir)
+}
+
+func (f *files) makeDir(dir string) error {
+	f.dirsMu.Lock()
+	defer f.dirsMu.Unlock()
+	f.settled.Delete(dir) // in case someone removed it by hand
+	f.newDirs = true
+	return os.MkdirAll(dir, 0o755)
+}
+
+// syncRemovals applies rule 7 to the directories made so far.
+func (f *files) syncRemovals() error {
+	f.dirsMu.Lock()
+	defer f.dirsMu.Unlock()
+	if !f.newDirs {
+		return nil
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(together)
+	for dir := range f.thinned.Range {
+		syncs.Go(func() error {
+			if err := f.disk.syncDir(dir.(string)); !noFile(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	err := syncs.Wait()
+	f.newDirs = err != nil
+	return err
+}
+
+// noFile reports whether an error says that a path has no file, or cannot have one.
+func noFile(err error) bool {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.EISDIR, unix.ENAMETOOLONG, unix.EINVAL}, errno)
+}
+
+// syncFile makes the bytes and checksum of a key's file durable, if it has one.
+func (f *files) syncFile(key string) error {
+	file, err := openFile(f.path(key), unix.O_RDONLY)
+	if noFile(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	return f.disk.sync(file)
+}
+
+// syncNames makes the names in a directory durable, if there is one, and the way to it.
+func (f *files) syncNames(dir string) error {
+	if err := f.disk.syncDir(dir); noFile(err) {
+		return f.disk.err()
+	} else if err != nil {
+		f.settled.Delete(dir)
+		return err
+	}
+	return f.settle(dir)
+}
+
+// settle applies rules 3 and 7 to a directory.
 func (f *files) settle(dir string) error {
-	if err := f.broken.Load(); err != nil {
-		return *err
+	if err := f.disk.err(); err != nil {
+		return err
 	}
 	if _, done := f.settled.Load(dir); done {
 		return nil
 	}
+	if err := f.syncRemovals(); err != nil {
+		return err
+	}
 	for d := dir; len(d) >= len(f.bucket); d = filepath.Dir(d) {
-		if err := f.syncDir(d); err != nil {
+		if err := f.disk.syncDir(d); err != nil {
 			return err
 		}
 	}
 	f.settled.Store(dir, true)
-	return nil
-}
-
-func (f *files) syncDir(path string) error {
-	dir, err := openFile(path, unix.O_RDONLY|unix.O_DIRECTORY)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := f.sync(dir); err != nil {
-		err = fmt.Errorf("sync %s: %w; check the disk, then restart the store", path, err)
-		f.broken.Store(&err)
-		return err
-	}
 	return nil
 }
 
@@ -263,12 +459,49 @@ func readSum(file *os.File) []byte {
 	return sum[:n]
 }
 
-// remove succeeds if the key has no object afterwards.
-func (f *files) remove(key string) error {
-	switch err := unix.Unlink(f.path(key)); err {
-	case nil, unix.ENOENT, unix.ENOTDIR, unix.EISDIR:
-		return nil
-	default:
+// remove returns an error for each key that may still have an object.
+func (f *files) remove(keys ...string) []error {
+	errs, commits := make([]error, len(keys)), make([]*commit, len(keys))
+	var removals sync.WaitGroup
+	for i, key := range keys {
+		if !validKey(key) {
+			continue // no object has it
+		}
+		f.removing <- struct{}{}
+		removals.Go(func() {
+			defer func() { <-f.removing }()
+			lock := f.lock(key)
+			lock.Lock()
+			defer lock.Unlock()
+			if errs[i] = f.unlink(key); errs[i] == nil {
+				commits[i] = f.log.append(removed, key, nil)
+			}
+		})
+	}
+	removals.Wait()
+	// A full disk must not stop what frees it. Without its record, an object
+	// may be back after a power cut, which is allowed.
+	for _, c := range commits {
+		if c != nil && diskFull(c.wait()) {
+			f.cramped.Store(true)
+		}
+	}
+	return errs
+}
+
+func (f *files) unlink(key string) error {
+	if err := f.takeName(f.path(key), unix.Unlink); err != nil && !noFile(err) {
 		return fmt.Errorf("remove %s: %w", key, err)
 	}
+	return nil
+}
+
+// takeName calls take, which removes or replaces any file at a path.
+func (f *files) takeName(path string, take func(path string) error) error {
+	if old, err := openFile(path, unix.O_RDONLY); err == nil {
+		defer old.Close()
+		defer f.disk.disown(old)
+		f.thinned.LoadOrStore(filepath.Dir(path), true)
+	}
+	return take(path)
 }

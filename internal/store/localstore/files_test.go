@@ -1,7 +1,6 @@
 package localstore
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,87 +11,14 @@ import (
 	"time"
 )
 
-// A disk remembers what a power cut would leave, by the weakest reading of
-// POSIX: a file's bytes as of its last sync, and a directory's names as of its.
-type disk struct {
-	t   *testing.T
-	dir string
-
-	mu     sync.Mutex
-	files  []syncedFile
-	names  map[string]bool
-	before func(path string) error // runs first in each sync
+func put(f *files, key, data string, replace bool) error {
+	return f.put(key, strings.NewReader(data), int64(len(data)), replace, func(int64, []byte) error { return nil })
 }
 
-type syncedFile struct {
-	info fs.FileInfo
-	sum  bool
-}
+var large = strings.Repeat("x", maxLogged+1)
 
-func newDisk(t *testing.T) *disk {
-	return &disk{t: t, dir: t.TempDir(), names: map[string]bool{}}
-}
-
-// start is a start of the store, which remembers nothing of earlier ones.
-func (d *disk) start() *files {
-	d.before = nil
-	f, err := openFiles(d.dir, "bucket", d.sync)
-	if err != nil {
-		d.t.Fatal(err)
-	}
-	return f
-}
-
-func (d *disk) sync(f *os.File) error {
-	if d.before != nil {
-		if err := d.before(f.Name()); err != nil {
-			return err
-		}
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	info, err := f.Stat()
-	if err != nil || !info.IsDir() {
-		d.files = append(d.files, syncedFile{info, readSum(f) != nil})
-		return err
-	}
-	entries, err := os.ReadDir(f.Name())
-	for _, e := range entries {
-		d.names[filepath.Join(f.Name(), e.Name())] = true
-	}
-	return err
-}
-
-// whole reports whether a file would keep its bytes and checksum.
-func (d *disk) whole(path string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now, err := os.Stat(path)
-	for _, f := range d.files {
-		if err == nil && os.SameFile(f.info, now) && f.info.Size() == now.Size() && f.sum {
-			return true
-		}
-	}
-	return false
-}
-
-func (d *disk) wantDurable(after, path string) {
-	d.t.Helper()
-	if !d.whole(path) {
-		d.t.Errorf("after %s, a power cut could take the bytes or the checksum of %s", after, path)
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for ; len(path) >= len(d.dir); path = filepath.Dir(path) {
-		if !d.names[path] {
-			d.t.Errorf("after %s, a power cut could take the name %s", after, path)
-		}
-	}
-}
-
-func create(f *files, key string) error {
-	return f.put(key, bytes.NewReader([]byte("bytes")), false, func(int64, []byte) error { return nil })
-}
+// create puts an object that is too large for the log.
+func create(f *files, key string) error { return put(f, key, large, false) }
 
 // vouchers are the calls that say that an object exists, by returning nil.
 var vouchers = map[string]func(f *files, key string) error{
@@ -112,7 +38,7 @@ var vouchers = map[string]func(f *files, key string) error{
 }
 
 func TestAPutIsDurableAndNeverTorn(t *testing.T) {
-	d := newDisk(t)
+	d := newModel(t)
 	f := d.start()
 	for _, key := range []string{"top", "a/b/first", "a/b/second", "a/c/d/deeper"} {
 		d.before = func(string) error {
@@ -130,7 +56,7 @@ func TestAPutIsDurableAndNeverTorn(t *testing.T) {
 
 func TestNothingVouchesForAPutInFlight(t *testing.T) {
 	for name, vouch := range vouchers {
-		d := newDisk(t)
+		d := newModel(t)
 		f := d.start()
 		if err := create(f, "a/earlier"); err != nil {
 			t.Fatal(err)
@@ -161,7 +87,7 @@ func TestNothingVouchesForAPutInFlight(t *testing.T) {
 // A failed sync of the name leaves the files just as a kill at that moment would.
 func TestANameThatWasNeverSynced(t *testing.T) {
 	for name, vouch := range vouchers {
-		d := newDisk(t)
+		d := newModel(t)
 		f := d.start()
 		d.before = func(path string) error {
 			if strings.HasPrefix(path, f.bucket) {
@@ -184,14 +110,31 @@ func TestANameThatWasNeverSynced(t *testing.T) {
 }
 
 func TestARefusedPutLeavesNothing(t *testing.T) {
-	f := newDisk(t).start()
+	f := newModel(t).start()
 	refusal := errors.New("wrong checksum")
-	if err := f.put("key", strings.NewReader("bytes"), false, func(int64, []byte) error { return refusal }); err != refusal {
-		t.Fatalf("got %v, want the refusal", err)
+	for _, data := range []string{"small", large} {
+		if err := f.put("key", strings.NewReader(data), int64(len(data)), false, func(int64, []byte) error { return refusal }); err != refusal {
+			t.Fatalf("got %v, want the refusal", err)
+		}
 	}
-	for _, pattern := range []string{f.bucket + "/*", f.staging + "/*/*"} {
+	for _, pattern := range []string{f.bucket + "/*", f.staging + "/*/*", f.log.dir + "/*.log"} {
 		if left, err := filepath.Glob(pattern); err != nil || len(left) > 0 {
 			t.Errorf("%v is left (%v)", left, err)
+		}
+	}
+}
+
+func TestANewDirectoryWaitsForEarlierRemovals(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		d := newModel(t)
+		f := d.start()
+		check(errors.Join(create(f, "old/key"), f.remove("old/key")[0]))
+		if killed {
+			f = d.start()
+		}
+		check(create(f, "new/key"))
+		if _, there := d.names[f.path("old")]["key"]; there {
+			t.Errorf("a removed name is still on the disk (killed: %v)", killed)
 		}
 	}
 }

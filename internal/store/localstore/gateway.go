@@ -20,6 +20,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 )
 
 // gateway is the backend that versitygw calls. What it does not name is
@@ -41,7 +42,7 @@ var (
 )
 
 // validKey reports whether a key is the name of a file inside the bucket.
-func validKey(key string) bool { return fs.ValidPath(key) && key != "." }
+func validKey(key string) bool { return fs.ValidPath(key) && key != "." && len(key) < unix.PathMax }
 
 // etag has the form of a multipart upload's, so that no client takes it for an MD5.
 func etag(sum []byte) *string { return new(fmt.Sprintf(`"%.16x-1"`, sum)) }
@@ -93,7 +94,7 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 	if err != nil {
 		return out, err
 	}
-	err = g.files.put(*in.Key, body, in.IfNoneMatch == nil, func(size int64, sum []byte) error {
+	err = g.files.put(*in.Key, body, *in.ContentLength, in.IfNoneMatch == nil, func(size int64, sum []byte) error {
 		out = s3response.PutObjectOutput{ETag: *etag(sum), Size: &size, ChecksumSHA256: checksum(sum)}
 		return asDeclared(size, sum, *in.ContentLength, in.ChecksumSHA256)
 	})
@@ -194,24 +195,21 @@ func (g *gateway) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.H
 	}, nil
 }
 
-func (g *gateway) remove(key string) error {
-	if !validKey(key) {
-		return nil // no object has it
-	}
-	return g.files.remove(key)
-}
-
 func (g *gateway) DeleteObject(_ context.Context, in *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
 	if in.IfMatch != nil {
 		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
-	return &s3.DeleteObjectOutput{}, g.remove(*in.Key)
+	return &s3.DeleteObjectOutput{}, g.files.remove(*in.Key)[0]
 }
 
 func (g *gateway) DeleteObjects(_ context.Context, in *s3.DeleteObjectsInput) (s3response.DeleteResult, error) {
 	var result s3response.DeleteResult
-	for _, o := range in.Delete.Objects {
-		if err := g.remove(backend.GetStringFromPtr(o.Key)); err != nil {
+	keys := make([]string, len(in.Delete.Objects))
+	for i, o := range in.Delete.Objects {
+		keys[i] = backend.GetStringFromPtr(o.Key)
+	}
+	for i, err := range g.files.remove(keys...) {
+		if o := in.Delete.Objects[i]; err != nil {
 			result.Error = append(result.Error, s3err.ObjectDeleteError(o.Key, nil, err))
 		} else {
 			result.Deleted = append(result.Deleted, types.DeletedObject{Key: o.Key})

@@ -3,9 +3,9 @@
 // reach the disk is ours, because versitygw never syncs.
 //
 // No reply to a PUT, HEAD or GET, a 412 included, vouches for anything that a
-// power cut could take. A DELETE is not synced: an object that a power cut
-// brings back is a stray, and the reconciler removes it again. Nor is a part of
-// a multipart upload: only the completion vouches, and a restart aborts the rest.
+// power cut could take. A DELETE promises less: an object that a power cut
+// brings back is a stray, and the reconciler removes it again. The parts of a
+// multipart upload are not synced: only the completion vouches, and a restart aborts the rest.
 package localstore
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/versity/versitygw/backend/meta"
@@ -31,7 +32,7 @@ const maxWrites = 2048
 // connectionLimit leaves each connection a socket, a file and a directory,
 // because versitygw stops serving if it cannot accept one.
 func connectionLimit() (int, error) {
-	const reserve = 64
+	const reserve = 48 + 3*together
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return (int(min(limit.Cur, 1<<20)) - reserve) / 3, err
@@ -59,10 +60,15 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 		return fmt.Errorf("%s: %w; choose a dir on ext4 or XFS", dir, err)
 	}
 
-	objects, err := openFiles(dir, c.Bucket, newSyncer(root).sync)
+	objects, err := openFiles(dir, c.Bucket, diskOf(root))
 	if err != nil {
 		return err
 	}
+	var checkpoints sync.WaitGroup
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	checkpoints.Go(func() { objects.runCheckpoints(running) })
+	defer checkpoints.Wait()
+	defer stop()
 	plain, err := posix.New(dir, meta.XattrMeta{}, posix.PosixOpts{})
 	if err != nil {
 		return err

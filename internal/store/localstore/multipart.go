@@ -78,7 +78,7 @@ func (g *gateway) end(u *upload) {
 	g.uploads.Delete(u.id)
 	go func(staged map[int32]part) {
 		for _, p := range staged {
-			_ = unix.Unlink(p.path) // the next start removes whatever is left
+			_ = g.files.takeName(p.path, unix.Unlink) // the next start removes whatever is left
 		}
 	}(u.parts)
 	u.parts = nil
@@ -108,7 +108,7 @@ func (g *gateway) UploadPart(_ context.Context, in *s3.UploadPartInput) (*s3.Upl
 			return nil
 		})
 	}
-	_ = unix.Unlink(unwanted) // there may be none
+	_ = g.files.takeName(unwanted, unix.Unlink) // there may be none
 	if err != nil {
 		return nil, err
 	}

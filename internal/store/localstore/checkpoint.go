@@ -1,0 +1,144 @@
+package localstore
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// A checkpoint syncs the files that a segment speaks of, and retires it (rule 5).
+// It comes late, so that short-lived files are gone by then. And it goes slowly,
+// because the catalog's log may be waiting for the same disk.
+
+const (
+	// grace is how long an ended segment is left alone, unless there are more than patientSegments.
+	grace           = time.Minute
+	patientSegments = maxSegments - 4
+	// manyFiles is how many are worth a sync of the whole file system, when time is short.
+	manyFiles = 4096
+	// together is how many files are synced at once, to share the disk's flushes.
+	together = 16
+)
+
+// runCheckpoints returns once the context has ended and the log is empty.
+func (f *files) runCheckpoints(ctx context.Context) {
+	rest := func(d time.Duration) { f.rest(ctx, d) }
+	for stopping := false; !stopping; {
+		var err error
+		stopping = ctx.Err() != nil
+		switch ended := f.log.ended(segmentAge); {
+		case stopping || f.cramped.Swap(false) || len(ended) >= maxSegments-1:
+			err = f.checkpointAll()
+		case len(ended) > patientSegments || len(ended) > 0 && time.Since(ended[0].ended) >= grace:
+			// A little faster than it was written, so that checkpoints keep up.
+			err = f.checkpoint(ended[0], ended[0].ended.Sub(ended[0].begun)*3/4, rest)
+		default:
+			if len(f.log.list()) == 0 {
+				f.log.shred(f.log.spare(), rest)
+			}
+			sleep(ctx, 100*time.Millisecond)
+		}
+		if err != nil {
+			slog.Error("The log cannot be shortened", "error", err)
+			sleep(ctx, time.Second)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// rest leaves the disk to others for a while, unless the log needs room.
+func (f *files) rest(ctx context.Context, d time.Duration) {
+	const look = 100 * time.Millisecond
+	for ; d > 0 && ctx.Err() == nil; d -= look {
+		if f.cramped.Load() || len(f.log.ended(segmentAge)) >= maxSegments-2 {
+			return
+		}
+		sleep(ctx, min(d, look))
+	}
+}
+
+func noRest(time.Duration) {}
+
+// checkpoint spreads its work on the oldest segment over a span of time. It
+// goes by directory, because each sync of one writes most of its blocks.
+func (f *files) checkpoint(s *segment, span time.Duration, rest func(time.Duration)) error {
+	began, total := time.Now(), 0
+	alive := f.survivors(s)
+	for _, keys := range alive {
+		total += len(keys) + 1
+	}
+	done := 0
+	for dir, keys := range alive {
+		if err := f.syncNames(filepath.Clean(f.path(dir))); err != nil {
+			return err
+		}
+		done++
+		for some := range slices.Chunk(keys, together) {
+			rest(span*time.Duration(done)/time.Duration(total) - time.Since(began))
+			var syncs errgroup.Group
+			for _, key := range some {
+				syncs.Go(func() error { return f.syncFile(key) })
+			}
+			if err := syncs.Wait(); err != nil {
+				return err
+			}
+			done += len(some)
+		}
+		rest(span*time.Duration(done)/time.Duration(total) - time.Since(began))
+	}
+	return f.log.retire(rest)
+}
+
+// survivors returns those of a segment's keys that have a file, by directory.
+// It waits for the PUTs that have their record but not yet their name.
+func (f *files) survivors(s *segment) map[string][]string {
+	alive := make(map[string][]string, len(s.names))
+	for dir, names := range s.names {
+		alive[dir] = nil
+		for _, name := range names {
+			key := dir + name
+			lock := f.lock(key)
+			lock.RLock()
+			if !noFile(unix.Access(f.path(key), unix.F_OK)) {
+				alive[dir] = append(alive[dir], key)
+			}
+			lock.RUnlock()
+		}
+	}
+	return alive
+}
+
+// checkpointAll empties the log as fast as it can, and frees its space.
+func (f *files) checkpointAll() error {
+	ended, count := f.log.ended(0), 0
+	for _, s := range ended {
+		for _, keys := range f.survivors(s) {
+			count += len(keys) + 1
+		}
+	}
+	each := func(s *segment) error { return f.checkpoint(s, 0, noRest) }
+	if count >= manyFiles {
+		if err := f.disk.syncAll(); err != nil {
+			return err
+		}
+		each = func(*segment) error { return f.log.retire(noRest) }
+	}
+	for _, s := range ended {
+		if err := each(s); err != nil {
+			return err
+		}
+	}
+	f.log.shred(f.log.spare(), noRest)
+	return nil
+}
