@@ -90,3 +90,15 @@ A loss that TCP can only find by its timer costs 200 ms and a round trip, and al
 gives the same picture, one cluster of stalls and a few at two or three times that, and those machines had counted hundreds of
 timeouts. But it gives 215 and not 270, so this is **likely and not proven**. Our sockets now ask for a least timeout
 of 20 ms (`TCP_RTO_MIN_US`). At 1% loss a node sent as many segments again as before, 0.6%.
+
+## A leader that dies as a removal commits
+
+`TestJoinReplaceAndAddShards` failed at 92ccec4, on two cores with the race detector: a shard with two live voters of three had
+no leader for a minute. The test stops a node as soon as a move has ended. A replica takes up a new list only when it hears
+that the change is committed, and the leader had died before saying so. The removed replica had heard by gossip, and was gone.
+So the other two still needed three votes of four, until the dead node came back.
+
+The hole was always there. It grew to 50 ms when the news of a commit began to wait for the next message. Sending that news at
+once would only make it small again. Now a list carries the term of its entry, and a replica that hears no leader and has that
+very entry takes the list as proof of the commit. `TestTheLeaderDiesAsARemovalCommits` stages it, and failed
+three times of three without the fix. The first test is unchanged.

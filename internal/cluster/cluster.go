@@ -39,7 +39,9 @@ type Members struct {
 	Era uint64 `json:",omitempty"`
 	// Version is the log index of the last change. It is 0 in a charter, which
 	// is the list that a shard is to be founded with.
-	Version  uint64
+	Version uint64
+	// Term is that of the change's entry, or 0 if the list was read from a snapshot.
+	Term     uint64 `json:",omitempty"`
 	Voters   map[uint64]string
 	Learners map[uint64]string `json:",omitempty"`
 }

@@ -3,6 +3,7 @@ package raft
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -145,4 +146,40 @@ func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
 	if st.handOver(&shard{}, heir.url, resignRetry) {
 		t.Error("the lead was offered to it")
 	}
+}
+
+func TestTheLeaderDiesAsARemovalCommits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	leaving := c.others(c.write(0, "k", "v"))[0]
+	c.addNode().start()
+	// Only gossip gets out, unless the next heartbeat beats the cut.
+	cut := make(chan *testNode, 1)
+	var first sync.Once
+	for _, n := range c.others(leaving) {
+		e := n.engine.Load()
+		go func() {
+			for t.Context().Err() == nil {
+				changed := e.peers.Changed()
+				if members := e.peers.Members()[0]; members.Version > 0 && members.At(leaving.url) == 0 {
+					if r := e.running(0); r != nil && r.leading.Load() != nil {
+						first.Do(func() { r.transport.Cut(); cut <- n })
+						return
+					}
+				}
+				pause(t.Context(), changed)
+			}
+		}()
+	}
+	c.eventually(func() error {
+		shards, err := leaving.engine.Load().SetDuty(t.Context(), leaving.url, cluster.Draining)
+		if len(shards) > 0 || len(cut) == 0 {
+			return fmt.Errorf("the node still has %v (%v)", shards, err)
+		}
+		return nil
+	})
+	(<-cut).stop()
+	c.want(0, "k", "v")
 }

@@ -193,6 +193,11 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 				r.log.SetFloor(pass.Floor)
 			}
 		}
+		// The leader may have died before it said that a removal is committed, while the
+		// removed replica has heard and is gone. An election would still need its vote.
+		if members := view.Members[r.k.shard]; now.Sub(heard) > 2*tick && r.log.Awaits(members) {
+			r.transport.Committed(r.k.group(), r.id, members.Version)
+		}
 		r.k.dropAside()
 		r.audit.compare(view, r)
 		r.checkpoint()

@@ -19,7 +19,7 @@ type roll struct {
 
 type change struct {
 	pb.ConfigChange
-	index uint64
+	index, term uint64
 }
 
 func (r *roll) restore(m pb.Membership) {
@@ -35,7 +35,7 @@ func (r *roll) append(entries []pb.Entry) {
 	r.pending = slices.DeleteFunc(r.pending, func(c change) bool { return c.index >= entries[0].Index })
 	for _, entry := range entries {
 		if entry.IsConfigChange() {
-			c := change{index: entry.Index}
+			c := change{index: entry.Index, term: entry.Term}
 			pb.MustUnmarshal(&c.ConfigChange, entry.Cmd)
 			r.pending = append(r.pending, c)
 		}
@@ -62,7 +62,7 @@ func (c change) apply(old cluster.Members) cluster.Members {
 	if !c.Initialize && c.ConfigChangeId != old.Version {
 		return old
 	}
-	next := cluster.Members{Version: c.index, Voters: map[uint64]string{}, Learners: map[uint64]string{}}
+	next := cluster.Members{Version: c.index, Term: c.term, Voters: map[uint64]string{}, Learners: map[uint64]string{}}
 	maps.Copy(next.Voters, old.Voters)
 	maps.Copy(next.Learners, old.Learners)
 	delete(next.Voters, c.ReplicaID)
@@ -74,6 +74,14 @@ func (c change) apply(old cluster.Members) cluster.Members {
 		next.Learners[c.ReplicaID] = c.Address
 	}
 	return next
+}
+
+// Awaits reports whether the log has the very entry that made a list, and does not
+// know yet that it is committed.
+func (l *Log) Awaits(members cluster.Members) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.roll.pending, func(c change) bool { return c.index == members.Version && c.term == members.Term })
 }
 
 // decree returns an entry that changes the list whatever its version.

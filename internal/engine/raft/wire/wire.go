@@ -149,6 +149,16 @@ func (t *Transport) deliverMessages(batch pb.MessageBatch) error {
 	})
 }
 
+// Committed tells this replica that its log is committed up to an index, by a
+// heartbeat from nobody.
+func (t *Transport) Committed(group, id, index uint64) {
+	const defaultDeployment = 1
+	_ = t.deliverMessages(pb.MessageBatch{ // it fails only if the replica is stopping
+		BinVer: raftio.TransportBinVersion, DeploymentId: defaultDeployment,
+		Requests: []pb.Message{{Type: pb.Heartbeat, ShardID: group, To: id, Commit: index}},
+	})
+}
+
 // insist repeats a leader's request to take over. Dragonboat ignores it unless
 // every committed entry has been applied, which under load is never so when it
 // first arrives. Once it has worked, the repeats are of an old term.
