@@ -69,12 +69,23 @@ schedule deletes by count, only after it has made a new one, and never that one.
 
 ## What was measured
 
-One run, with data in memory, on a shared machine whose load was five times its cores. Two shards held
-2 million filler layers, which is 4.3 million rows. The backup took 5.7 s and 80 MB. The leaders' peak
-memory rose from about 305 to 500 MB, with a 128 MiB cache and GOGC at 400. The restore, until all
-three nodes were ready, took 11 s. Settling ended within a minute; the run was cut off there, in the
-check that follows it. Nothing larger was tried, nor what a backup does to the latency of grants.
-Links and names are settled one call at a time in each round, which will be slow for millions.
+One run of each, on 20 million layers (67 million rows, nearly all filler) in four shards on three nodes.
+The data was in memory, and the machine's load was two to four times its cores.
+
+| | Commit | |
+|---|---|---|
+| The backup, under 2,000 references a second | 80cf9c5 | 30 s and 1.2 GB. Each node grew by 0.4 to 0.5 GB. |
+| Pin p99 in each 10 s | 80cf9c5 | 17 to 37 ms during it, and 17 to 121 ms at other times; the noise hides any cost. |
+| `backup restore`, which reads all of it | 80cf9c5 | 8 s |
+| Loading, until a node is ready | 80cf9c5, c6c1345 | 47 s, 37 s |
+| Settling, which dropped 5,549 layers | 80cf9c5 | **Not done after 5 minutes** |
+| The same | c6c1345 | 37 s, and then it grants |
+| The rest of `fsck`, which found nothing | c6c1345 | 192 s |
+
+At first each round looked up every layer and its parent, and shard 0 went alone before the others. Now
+a round reads the references and the layers side by side, and looks up only what has lost its footing.
+All shards go at once, and pins and stamps go 128 at a time. That catalog had only 138 links and no
+names, so the last change is unmeasured.
 
 The skew test passed at its first run, which proved little, so seven bugs were planted by hand: no
 second pin, no second stamp, the old secret, no fence driven, links' holds kept, no pause, one round

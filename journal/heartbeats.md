@@ -21,9 +21,18 @@ Only the last was built. Measured with 20,000 holders from one client, on three 
 | The first heartbeat of all 20,000, 15 s | 199 and 158 | 1.0 and 0.9 |
 | Steady, about 2,200 a second, 40 s | 9.0 and 9.6 | 0.74 and 0.83 |
 
-So the log does not notice them. The leader does: about 300 µs of CPU for a heartbeat, which is more than was expected and was not profiled. They were plain HTTP requests then. They now go on a trunk, which has not been timed.
+So the log does not notice them. The leader does: about 300 µs of CPU for a heartbeat, which is more than was expected. They were plain HTTP requests then.
 
-Each run then killed the leader and stopped 100 holders. In the second, exactly those 100 became suspects, 60.4 s after the new leader began. In the first there was another election 49 s later, and no suspect by the end at 75 s. That is the price of keeping times in memory: leaders that change faster than `suspect_after` suspect nobody.
+A profile at b88ea31 puts 14% of that in the heartbeat itself, half of it reading rows. The rest is HTTP, system calls, and waking threads: at this rate each call finds the node asleep. We expected a trunk to save most of it, and tried that, on the same commit, with 5,000 connections, as a fleet has one for each host. The runs alternated, at a load average of 50 to 90:
+
+| | CPU for a heartbeat, µs | The leader's memory, MB |
+|---|---|---|
+| Plain calls | 211, 292, 318 | 510, 521, 449 |
+| On trunks | 297, 179, 267 | 602, 603, 593 |
+
+They now go on trunks, but the difference is within the noise, because a host has nothing to batch a heartbeat with. So 20,000 hosts cost one node under a core, and a longer `suspect_after` lowers that in proportion. Memory matters more: with one connection the leader had 126 MB, so each costs 65 to 95 KB, and 20,000 would cost 1.3 to 1.9 GB.
+
+The first two runs then killed the leader and stopped 100 holders. In the second, exactly those 100 became suspects, 60.4 s after the new leader began. In the first there was another election 49 s later, and no suspect by the end at 75 s. That is the price of keeping times in memory: leaders that change faster than `suspect_after` suspect nobody.
 
 ## Whose fault is the silence?
 
