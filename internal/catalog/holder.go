@@ -56,43 +56,45 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 }
 
 // holder reads a holder that is known to exist.
-func (tx *Tx) holder(number uint32) Holder {
+func (tx *Tx) holder(number uint32) Holder { return tx.signedHolder([]byte(tx.State.Secret), number) }
+
+func (v *View) signedHolder(secret []byte, number uint32) Holder {
 	var h Holder
-	if k := in(tableHolder).holder(number); !tx.get(k, &h) {
-		tx.damaged(k)
+	if k := in(tableHolder).holder(number); !v.get(k, &h) {
+		v.damaged(k)
 	}
-	h.ID = tx.holderID(h.ID.Home, number)
+	h.ID = ids.SignHolder(secret, h.ID.Home, number)
 	return h
 }
 
 // Holders lists the holders of one host, or of all if host is empty, ordered
 // by host and boot ID. It starts after the holder with that ID, unless it is zero.
-func (tx *Tx) Holders(host string, after ids.Holder, limit int) ([]Holder, error) {
+func (v *View) Holders(secret []byte, host string, after ids.Holder, limit int) ([]Holder, error) {
 	from := in(tableBoot)
 	if host != "" {
 		from = from.text(host)
 	}
 	to := from.end()
 	if after != (ids.Holder{}) {
-		if !tx.Issued(after) {
+		if !after.SignedBy(secret) {
 			return nil, UnknownHolder
 		}
-		last := tx.holder(after.Number)
+		last := v.signedHolder(secret, after.Number)
 		if host != "" && last.Host != host {
 			return nil, UnknownHolder
 		}
 		from = in(tableBoot).text(last.Host).text(last.BootID).tag(0)
 	}
 	var numbers []uint32
-	tx.scan(from, to, limit, func(k key, data []byte) {
+	v.scan(from, to, limit, func(k key, data []byte) {
 		var p pointer
-		tx.decode(k, data, &p)
+		v.decode(k, data, &p)
 		numbers = append(numbers, uint32(p.to))
 	})
 	holders := make([]Holder, len(numbers))
 	for i, number := range numbers {
-		holders[i] = tx.holder(number)
-		holders[i].Watch, holders[i].Watched = tx.Watched(number)
+		holders[i] = v.signedHolder(secret, number)
+		holders[i].Watch, holders[i].Watched = v.Watched(number)
 	}
 	return holders, nil
 }

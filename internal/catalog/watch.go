@@ -69,7 +69,7 @@ func (tx *Tx) Fenceable(holder uint32) (Holder, bool) {
 		return Holder{}, false
 	}
 	h := tx.holder(holder)
-	lives, _ := tx.Holders(h.Host, ids.Holder{}, math.MaxInt) // only a page's start can be refused
+	lives, _ := tx.Holders([]byte(tx.State.Secret), h.Host, ids.Holder{}, math.MaxInt) // only a page's start can be refused
 	for _, other := range lives {
 		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || other.ID.Number > holder) {
 			tx.NotFenced(holder, "the agent was not run, because the host has another life, "+other.ID.String())

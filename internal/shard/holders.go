@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +24,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 }
 
 // ListHolders lists the lives of a host, or of all hosts. It runs on shard 0.
+// A page is too many reads for a decision, so it is read after the commit.
 func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	f := newForm("list")
 	host := f.text("host", req.Host, 0, maxName)
@@ -33,8 +33,15 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	if f.err != nil {
 		return nil, f.err
 	}
-	holders, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Holder, error) { return tx.Holders(host, after, size+1) })
-	if errors.Is(err, catalog.UnknownHolder) {
+	secret, err := decide(ctx, s, func(tx *catalog.Tx) ([]byte, error) { return []byte(tx.State.Secret), nil })
+	if err != nil {
+		return nil, err
+	}
+	view := s.Arbiter.Committed()
+	holders, err := view.Holders(secret, host, after, size+1)
+	if view.Err() != nil {
+		return nil, view.Err()
+	} else if err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
 	}
 	reply := &api.ListHoldersResponse{}
@@ -44,7 +51,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	for _, h := range holders {
 		reply.Holders = append(reply.Holders, holderReply(h))
 	}
-	return reply, err
+	return reply, nil
 }
 
 // ListHosts says whose the holders are, for package access. It runs on shard 0.
