@@ -3,6 +3,7 @@ package writeback
 import (
 	"bytes"
 	"encoding/binary"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,8 @@ const (
 	entryOverhead = 64
 	// stride is how many writes a cursor takes at a time.
 	stride = 32
+	// headSize is how much of a key its table and its entry have.
+	headSize = 1 + 24
 )
 
 // A write is a key's last change.
@@ -31,7 +34,7 @@ type entry struct {
 }
 
 func firstAt(key []byte) entry {
-	var head [1 + 24]byte
+	var head [headSize]byte
 	copy(head[:], key)
 	be := binary.BigEndian
 	return entry{head: [3]uint64{be.Uint64(head[1:]), be.Uint64(head[9:]), be.Uint64(head[17:])}}
@@ -121,10 +124,24 @@ func (b *buffer) forget(key []byte) {
 	}
 }
 
+// pivot returns where to start looking for a key. Long keys, such as names, may
+// all have the same head, so it does not leave those to be passed one by one.
+func (b *buffer) pivot(key []byte) entry {
+	if len(key) <= headSize || b.tables[key[0]] == nil {
+		return firstAt(key)
+	}
+	table := b.tables[key[0]]
+	e, _ := table.GetAt(sort.Search(table.Len()-1, func(i int) bool {
+		e, _ := table.GetAt(i)
+		return bytes.Compare(b.arena.read(e).key, key) >= 0
+	}))
+	return e
+}
+
 func (b *buffer) get(key []byte) (last write, found bool) {
-	if table, first := b.tables[key[0]], firstAt(key); table != nil {
-		table.Ascend(first, func(e entry) bool {
-			if e.head != first.head {
+	if table, head := b.tables[key[0]], firstAt(key).head; table != nil {
+		table.Ascend(b.pivot(key), func(e entry) bool {
+			if e.head != head {
 				return false
 			}
 			w := b.arena.read(e)
@@ -180,7 +197,7 @@ type cursor struct {
 }
 
 func (b *buffer) cursor(s span) cursor {
-	c := cursor{span: s, pivot: firstAt(s.from)}
+	c := cursor{span: s, pivot: b.pivot(s.from)}
 	if c.fill(b); len(c.writes) == stride {
 		c.rest = b.copy(s)
 	}

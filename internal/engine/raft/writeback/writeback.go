@@ -87,16 +87,18 @@ func (db *DB) Write(batches ...*engine.Batch) error {
 // Flush makes every write so far durable. It does not hold up later ones,
 // unless they fill a buffer.
 func (db *DB) Flush() error {
-	if err := db.wait(db.lastSpill()); err != nil {
-		return err
-	}
+	earlier := db.lastSpill()
+	err := db.wait(earlier)
 	db.writing.Lock()
-	err := db.startSpill()
+	if err == nil && db.spilled == earlier { // or else a Write has begun the spill that is needed
+		err = db.startSpill()
+	}
+	spilled := db.spilled
 	db.writing.Unlock()
 	if err != nil {
 		return err
 	}
-	return db.wait(db.lastSpill())
+	return db.wait(spilled)
 }
 
 // Close drops the writes that were never spilled. Nothing else may be using the DB.

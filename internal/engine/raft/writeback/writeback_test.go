@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
@@ -149,4 +151,40 @@ func TestScansSeeOneMoment(t *testing.T) {
 	}
 	close(done)
 	readers.Wait()
+}
+
+// A Flush and a Write wait for one spill, and the Write then starts the next.
+func TestAFlushHoldsUpNoWriteThatHasRoom(t *testing.T) {
+	const limit = 1 << 10
+	spills := make(chan struct{})
+	db := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			<-spills
+		}
+		return nil
+	})), limit)
+	start := func(work func() error) <-chan error {
+		done := make(chan error, 1)
+		go func() { done <- work() }()
+		time.Sleep(50 * time.Millisecond) // for it to get as far as it can
+		return done
+	}
+	put := func(size int) <-chan error {
+		var batch engine.Batch
+		batch.Add(engine.Put, []byte("k"), make([]byte, size))
+		return start(func() error { return db.Write(&batch) })
+	}
+	must(t, <-put(limit))
+	must(t, <-put(limit))
+	flushed, full := start(db.Flush), put(1)
+	must(t, <-start(func() error { spills <- struct{}{}; return <-full }))
+	select {
+	case err := <-put(1):
+		must(t, err)
+	case <-time.After(10 * time.Second):
+		t.Error("a write waits for the spill that a Flush waits for")
+	}
+	close(spills)
+	must(t, <-flushed)
+	must(t, db.Close())
 }
