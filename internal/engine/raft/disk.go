@@ -93,7 +93,7 @@ func (k *keeper) openDisk(id uint64) (*disk, error) {
 	var err error
 	d.log, err = fuse.Get(d.fuse, func() (*raftlog.Log, error) {
 		return raftlog.Open(raftlog.Options{
-			Dir: dir, Group: k.group(), ID: id, Fuse: d.fuse,
+			Dir: dir, Group: k.group(), ID: id, Fuse: d.fuse, Log: k.log,
 			Flush: func() error { return d.rows.Flush() },
 			Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
 		})

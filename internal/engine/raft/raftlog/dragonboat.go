@@ -68,19 +68,14 @@ func (db logDB) SaveRaftState(updates []pb.Update, _ uint64) error {
 func (db logDB) SaveSnapshots(updates []pb.Update) error {
 	defer db.log.opts.Fuse.Catch()
 	_ = db.must(db.log.opts.Flush())
-	return db.write(func() error { return db.ILogDB.SaveSnapshots(updates) })
+	defer db.log.hold("recording a checkpoint")()
+	return db.must(db.ILogDB.SaveSnapshots(updates))
 }
 
 func (db logDB) RemoveEntriesTo(group, id, index uint64) error {
 	defer db.log.opts.Fuse.Catch()
-	return db.write(func() error { return db.ILogDB.RemoveEntriesTo(group, id, index) })
-}
-
-func (db logDB) write(write func() error) error {
-	db.log.writing.Lock()
-	defer db.log.writing.Unlock()
-	db.log.opts.Fuse.Fence()
-	return db.must(write())
+	defer db.log.hold("dropping old entries")()
+	return db.must(db.ILogDB.RemoveEntriesTo(group, id, index))
 }
 
 // A leader reads its log for a follower that lags, up to 64 MiB of it, at each

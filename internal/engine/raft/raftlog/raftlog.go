@@ -6,7 +6,9 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/lni/dragonboat/v4/config"
 	"github.com/lni/dragonboat/v4/plugin/tan"
@@ -27,6 +29,7 @@ type Options struct {
 	Dir       string
 	Group, ID uint64 // Dragonboat's names for the shard and the replica
 	Fuse      *fuse.Fuse
+	Log       *slog.Logger
 	// Flush makes the rows durable, so that the log need not replay them.
 	Flush func() error
 	// Learn is told of each committed member list, before Status shows it.
@@ -118,11 +121,26 @@ func (l *Log) follow(u pb.Update) {
 	}
 }
 
+// slowWrite is about the time after which a leader that waits for its log is replaced.
+const slowWrite = 500 * time.Millisecond
+
+// hold takes the log for one write. Dragonboat does nothing else meanwhile, so
+// a slow one is reported.
+func (l *Log) hold(work string) (release func()) {
+	l.writing.Lock()
+	l.opts.Fuse.Fence()
+	began := time.Now()
+	return func() {
+		l.writing.Unlock()
+		if took := time.Since(began); took > slowWrite {
+			l.opts.Log.Warn("the log's disk was slow", "work", work, "took", took)
+		}
+	}
+}
+
 // save writes an update, and syncs it unless only the commit index changed.
 func (l *Log) save(u pb.Update) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.opts.Fuse.Fence()
+	defer l.hold("saving entries")()
 	l.mu.Lock()
 	if pb.IsEmptyState(u.State) {
 		// Tan takes "no change" for a change of term, and would sync for it.

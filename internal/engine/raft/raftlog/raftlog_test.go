@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -16,7 +17,7 @@ import (
 func openLog(dir string) (*Log, error) {
 	f := fuse.New()
 	return fuse.Get(f, func() (*Log, error) {
-		return Open(Options{Dir: dir, Group: 1, ID: 1, Fuse: f, Learn: func(cluster.Members) {}})
+		return Open(Options{Dir: dir, Group: 1, ID: 1, Fuse: f, Log: slog.Default(), Learn: func(cluster.Members) {}})
 	})
 }
 
