@@ -84,3 +84,11 @@ machine whose load average was 100 to 146 from other work. No run held its laten
 
 That is 4% and 21% more CPU for a request. The slow run is not explained. It may be the machine, or
 handshakes: the SDK opens a connection for each plain call that waits. This needs a quiet machine.
+
+A second try, at 3665b9b and 1,500 references a second, was on a busier machine still (load 190 to 300).
+The nodes took 891, 1,086 and 1,354 µs a reference without TLS, and 835, 1,074 and 646 with it, which
+shows only the noise. A profile bears load better: in two more runs, TLS and the guard's checks were
+2.6% and 2.8% of the nodes' CPU. That leaves out the clients, and a fleet's handshakes after a restart.
+
+Torture over TLS found nothing: seed 10 for 4 minutes at 15006e3 before a rebase (69 faults), and seed
+11 for 3 minutes at 386d2bd (51 faults).
