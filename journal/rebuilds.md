@@ -54,3 +54,6 @@ Dragonboat forgets a rebuild when it is elected again, or hears late that an ear
 Each refusal also made it shun that follower for a while, heartbeats included. A second request now waits for the first and
 shares its outcome (`TestASecondRebuildOfOneReplicaWaitsForTheFirst`). With that, a rebuild can outlast its sender's
 re-election, so it ends only when another replica leads, or after 5 s with no leader.
+
+With these fixes (8e9ec33) `make torture-9` broke no promise in 127 faults and 100 rebuilds. Its logs still had that refusal
+nine times, which I have not looked into.
