@@ -50,13 +50,13 @@ Beside four callers who list 1,000 holders at a time, the p99 of 500 pins a seco
 
 ## No cliff
 
-One run each. The first three are from 75cd6bf, the rest from 5a4c5eb.
+One run each. The first three are from 75cd6bf, the next two from 5a4c5eb with an early form of the cheaper presigning.
 
 - A parent with 100,000 children: adds cost 535 µs at the start and 534 at the end.
 - A namespace of 60,000: 10 ms for a page of 1,000, and 4 ms to find that none has a label.
 - A host with 100,000 holds: fenced in 8 ms, and all released in 1.9 s.
 - 50,000 fences by 2,000 callers: 2,300 a second, and no errors.
-- 12,000 connections that pin one presigned chain of 60: the excess got `overloaded`, and no node passed 1.3 GB.
-- Replies under 1 MiB were never compressed, so gzip costs nothing.
+- 12,000 connections that pin one presigned chain of 60: the excess got `overloaded`, and no node passed 1.4 GB.
+- By reading, not by a run: replies under 1 MiB are never compressed, so gzip costs nothing.
 
 Not tried: TLS, a real network and its flow control, and clients in other languages.
