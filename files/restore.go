@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -67,7 +68,7 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 			return nil, err
 		}
 	}
-	return images, syncDir(dir)
+	return images, dirs.Sync(dir)
 }
 
 func choose(chain *layer.Chain, names []string) (images []*layer.Image, err error) {
@@ -108,14 +109,6 @@ func synced(file *os.File, write func() error) error {
 			failed = cmp.Or(failed, file.Sync())
 		}
 	}
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // dataIn counts the bytes that are not known to be zeros.

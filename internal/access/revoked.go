@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/tidemark/tidemark/internal/dirs"
 )
 
 const (
@@ -114,7 +114,7 @@ func (r *revocations) merge(credentials []string) error {
 	if r.onDisk || !r.usable {
 		return nil
 	}
-	err := renameio.WriteFile(r.path, []byte(fileOf(r.list())), 0o600)
+	err := dirs.WriteFile(r.path, []byte(fileOf(r.list())))
 	r.onDisk = err == nil
 	return err
 }

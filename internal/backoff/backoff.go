@@ -5,6 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/clock"
 )
 
 const (
@@ -19,11 +21,6 @@ type Backoff struct{ step time.Duration }
 // and not twofold, so that a request notices soon when an election is over.
 func (b *Backoff) Wait(ctx context.Context) error {
 	b.step = min(max(b.step+b.step/2, first), longest)
-	timer := time.NewTimer(b.step/2 + rand.N(b.step/2))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, b.step/2+rand.N(b.step/2))
 	return ctx.Err()
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -15,11 +16,11 @@ func (v *View) AuditPage(after []byte, limit int) (suspects [][]byte, last []byt
 	const firstKey, endKey = " ", "\x7f"
 	from := key(firstKey)
 	if after != nil {
-		from = append(key(nil), after...).tag(0)
+		from = key(bytes.Clone(after)).tag(0)
 	}
 	var keys, values [][]byte
 	v.scan(from, key(endKey), limit, func(k key, data []byte) {
-		keys, values = append(keys, append([]byte(nil), k...)), append(values, append([]byte(nil), data...))
+		keys, values = append(keys, bytes.Clone(k)), append(values, bytes.Clone(data))
 	})
 	for i, k := range keys {
 		if v.audit(k, values[i]) != "" {

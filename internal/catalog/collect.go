@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -202,7 +203,7 @@ func (tx *Tx) Forget(limit int, overdue int64) (more bool) {
 	tx.scan(from, to, limit, func(k key, data []byte) {
 		var t tombstones
 		tx.decode(k, data, &t)
-		keys, due = append(keys, append(key(nil), k...)), append(due, t)
+		keys, due = append(keys, slices.Clone(k)), append(due, t)
 	})
 	for i, t := range due {
 		tx.remove(keys[i])

@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -71,7 +72,7 @@ func (k key) token(t ids.Token) key { return append(k, t[:]...) }
 
 // end returns the first key after all that start with k.
 func (k key) end() key {
-	end := append(key(nil), k...)
+	end := slices.Clone(k)
 	for i := len(end) - 1; ; i-- {
 		if end[i]++; end[i] != 0 {
 			return end[:i+1]

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -133,7 +134,7 @@ func (tx *Tx) ExpireTickets(limit int) {
 	var old []key
 	tx.scan(in(tableTicket), in(tableTicket).end(), limit, func(k key, data []byte) {
 		if t := (ticket{}); tx.decode(k, data, &t) && t.born < tx.State.Horizon {
-			old = append(old, append(key(nil), k...))
+			old = append(old, slices.Clone(k))
 		}
 	})
 	for _, k := range old {
@@ -162,7 +163,7 @@ func (v *View) Names(of ids.Snapshot, prefix, after string, limit int) (found []
 	if of.Serial != 0 {
 		table = namedKey(of)
 	}
-	under := func(text string) key { return append(append(key(nil), table...), text...) }
+	under := func(text string) key { return append(slices.Clone(table), text...) }
 	v.scan(under(max(prefix, after+"\x01")), under(prefix).end(), limit, func(k key, data []byte) {
 		n := Name{Name: k.textAt(len(table)), Snapshot: of}
 		if of.Serial == 0 {

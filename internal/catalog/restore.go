@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -113,7 +114,7 @@ func (tx *Tx) Mend(last MendPage, limit int) MendPage {
 	page, table := MendPage{table: last.table}, mended[last.table]
 	var keys []key
 	tx.scan(append(in(table), last.after...), in(table).end(), limit, func(k key, _ []byte) {
-		keys = append(keys, append(key(nil), k...))
+		keys = append(keys, slices.Clone(k))
 	})
 	var usable map[uint64]bool
 	if table == tableKeeper && len(keys) > 0 {

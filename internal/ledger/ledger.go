@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+
+	"github.com/tidemark/tidemark/internal/dirs"
 )
 
 // ErrInUse means that a living process has the file open.
@@ -50,7 +52,7 @@ func Open(path string) (*Ledger, error) {
 	}
 	data, err := io.ReadAll(file)
 	if err == nil {
-		err = syncDir(path)
+		err = dirs.Sync(filepath.Dir(path))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -90,14 +92,6 @@ func lock(path string) (*os.File, error) {
 		}
 		file.Close()
 	}
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func checksum(change []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(change)) }
@@ -189,7 +183,7 @@ func (l *Ledger) rewrite() error {
 	}
 	l.file.Close()
 	l.file, l.lines, l.suspect = next, len(l.entries), false
-	return syncDir(l.path)
+	return dirs.Sync(filepath.Dir(l.path))
 }
 
 // Close unlocks the file, and removes it if the map is empty.

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 )
 
 const bucket = "tidemark"
@@ -84,7 +85,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{options: o, ports: ports{}}
-	if c.lock, err = lockDir(o.Dir); err != nil {
+	if c.lock, err = dirs.Lock(o.Dir, "a running cluster"); err != nil {
 		return nil, err
 	}
 	if err := c.start(ctx); err != nil {

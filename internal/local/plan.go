@@ -9,9 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local/localpg"
 )
@@ -41,23 +41,6 @@ type plan struct {
 	// These are for the PostgreSQL engine only.
 	DatabasePorts []int  `json:"database_ports,omitempty"`
 	Password      string `json:"password,omitempty"`
-}
-
-// lockDir makes the directory and keeps other clusters out of it until the
-// returned file is closed.
-func lockDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		return nil, fmt.Errorf("%s is in use by a running cluster; stop that one or choose another directory (%w)", dir, err)
-	}
-	return f, nil
 }
 
 // makePlan reads the directory's plan or makes a new one, and reserves its ports.
@@ -164,23 +147,7 @@ func (p plan) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, planName)
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(text)
-	if err := errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return err
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return dirs.WriteFile(filepath.Join(dir, planName), text)
 }
 
 // Exists reports whether a directory has a cluster to resume.

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
@@ -55,11 +56,11 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return fmt.Errorf("%w; stop what uses that address, or change url or listen in the config", err)
 	}
 	defer listener.Close()
-	unlock, err := lockDir(c.Dir)
+	lock, err := dirs.Lock(c.Dir, "another node")
 	if err != nil {
-		return err
+		return fmt.Errorf("dir: %w", err)
 	}
-	defer unlock()
+	defer lock.Close()
 	if n.layers, err = openRepository(ctx, c, log); err != nil {
 		return err
 	}

@@ -10,32 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
-
-// lockDir keeps a second node out of the directory.
-func lockDir(dir string) (unlock func() error, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("dir: %w", err)
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, fmt.Errorf("dir: %w", err)
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		return nil, fmt.Errorf("dir: %s is in use by another node (%w); give each node its own", dir, err)
-	}
-	return f.Close, nil
-}
 
 // openRepository finds out which repository the node belongs to. A directory
 // remembers it, so that a node can restart while the store is down. An empty
@@ -60,7 +42,7 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	}); err != nil {
 		return nil, err
 	}
-	return layers, renameio.WriteFile(path, []byte(repositoryFile(layers.Cluster())), 0o600)
+	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))
 }
 
 // repositoryFile has a checksum, to tell damage from another repository's name.

@@ -16,20 +16,6 @@ const (
 	maxWeighed = 5000
 )
 
-// look reads outside the order, so that no grant waits for it. The empty
-// commit before it proves that it misses nothing from before the call (I2).
-func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
-		return nil, err
-	}
-	view := s.Arbiter.Committed()
-	reply, err := read(view)
-	if view.Err() != nil {
-		return nil, view.Err()
-	}
-	return reply, err
-}
-
 // ReadKeepers reads some layers and their references.
 func (s *Shard) ReadKeepers(ctx context.Context, req *api.ReadKeepersRequest) (*api.ReadKeepersResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadKeepersResponse, error) {

@@ -42,6 +42,20 @@ func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
 	return s.Arbiter.Do(ctx, arbiter.Grant, f)
 }
 
+// look reads outside the order, so that no grant waits for it. The empty
+// commit before it proves that it misses nothing from before the call (I2).
+func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
+		return nil, err
+	}
+	view := s.Arbiter.Committed()
+	reply, err := read(view)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	return reply, err
+}
+
 var reasons = map[catalog.Refusal]api.Reason{
 	catalog.TokenMismatch:   api.TokenMismatch,
 	catalog.TokenExpired:    api.TokenExpired,

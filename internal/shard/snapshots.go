@@ -92,17 +92,20 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	if f.err != nil {
 		return nil, f.err
 	}
-	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
-		return nil, err
-	}
-	view, reply := s.Arbiter.Committed(), &api.ListSnapshotsResponse{}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+		return s.snapshotsReply(view, query, req.GetSizes())
+	})
+}
+
+func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, sizes bool) (*api.ListSnapshotsResponse, error) {
+	reply := &api.ListSnapshotsResponse{}
 	snapshots, next := view.Snapshots(query)
 	if next != 0 {
 		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
 	}
 	for _, snapshot := range snapshots {
 		var chain []catalog.Entry
-		if req.GetSizes() {
+		if sizes {
 			sizing := s.Arbiter.Committed()
 			if chain = sizing.Chain(snapshot.Head); sizing.Err() != nil {
 				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
@@ -117,5 +120,5 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		}
 		reply.Snapshots = append(reply.Snapshots, listed)
 	}
-	return reply, view.Err()
+	return reply, nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -66,7 +67,7 @@ func (p *Peers) remember(ctx context.Context) {
 		var retry <-chan time.Time
 		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members(), p.allOrders()})
 		if err == nil && !bytes.Equal(line, saved) {
-			err = replaceFile(p.opts.File, seal(line))
+			err = dirs.WriteFile(p.opts.File, seal(line))
 		}
 		if saved = line; err != nil {
 			p.opts.Log.Warn("cannot save the member lists", "error", err)
@@ -81,23 +82,4 @@ func (p *Peers) remember(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-func replaceFile(path string, data []byte) error {
-	file, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,6 +26,7 @@ import (
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -92,7 +92,10 @@ func Open(opts Options) (*Engine, error) {
 }
 
 func open(opts Options, tuning tuning) (*Engine, error) {
-	lock, err := lockDir(opts.Dir)
+	if err := makeDir(opts.Dir); err != nil {
+		return nil, err
+	}
+	lock, err := dirs.Lock(opts.Dir, "another node")
 	if err != nil {
 		return nil, err
 	}
@@ -115,20 +118,6 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.Charter(founders[:min(opts.Config.Replicas, len(founders))]))
 	return e, nil
-}
-
-func lockDir(dir string) (*os.File, error) {
-	if err := makeDir(dir); err != nil {
-		return nil, err
-	}
-	lock, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by another node; give each its own dir: %w", dir, err), lock.Close())
-	}
-	return lock, nil
 }
 
 // Run implements engine.Engine. No failure of a replica ends it. It closes the

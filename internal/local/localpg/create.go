@@ -2,7 +2,6 @@ package localpg
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 )
 
 // create makes a data directory under another name first, so that a start
@@ -32,11 +32,7 @@ func create(ctx context.Context, s config.LocalPostgres, bin, data string) error
 	if err := os.Rename(draft, data); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(data))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return dirs.Sync(filepath.Dir(data))
 }
 
 func initPrimary(ctx context.Context, s config.LocalPostgres, bin, data string) error {

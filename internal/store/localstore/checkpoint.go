@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/clock"
 )
 
 // A checkpoint syncs the files that a segment speaks of, and retires it (rule 5).
@@ -41,19 +43,12 @@ func (f *files) runCheckpoints(ctx context.Context) {
 			if len(f.log.list()) == 0 {
 				f.log.shred(f.log.spare(), rest)
 			}
-			sleep(ctx, 100*time.Millisecond)
+			clock.Sleep(ctx, 100*time.Millisecond)
 		}
 		if err != nil {
 			slog.Error("The log cannot be shortened", "error", err)
-			sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }
 
@@ -64,7 +59,7 @@ func (f *files) rest(ctx context.Context, d time.Duration) {
 		if f.cramped.Load() || len(f.log.ended(segmentAge)) >= maxSegments-2 {
 			return
 		}
-		sleep(ctx, min(d, look))
+		clock.Sleep(ctx, min(d, look))
 	}
 }
 

@@ -11,7 +11,6 @@ package localstore
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -45,17 +45,11 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	root, err := os.Open(dir)
+	root, err := dirs.Lock(dir, "another store")
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if err := syscall.Flock(int(root.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("%s is in use by another store; stop that one or choose another dir (%w)", dir, err)
-	}
 	if err := (meta.XattrMeta{}).Test(dir); err != nil {
 		return fmt.Errorf("%s: %w; choose a dir on ext4 or XFS", dir, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 )
@@ -134,9 +135,5 @@ func (r *Rows) rename(from, to string) error {
 	if err := os.Rename(r.path(from), r.path(to)); err != nil {
 		return err
 	}
-	dir, err := os.Open(r.opts.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return dirs.Sync(r.opts.Dir)
 }

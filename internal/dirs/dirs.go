@@ -1,0 +1,47 @@
+// Package dirs locks directories, and makes changes to them outlast a power cut.
+package dirs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+)
+
+// Lock makes a directory if need be, and keeps others out of it until the
+// returned file is closed. Its error says that rival has the directory.
+func Lock(path, rival string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		return nil, fmt.Errorf("%s is in use by %s; stop that one or choose another directory (%w)", path, rival, err)
+	}
+	return dir, nil
+}
+
+// Sync makes the names in a directory durable.
+func Sync(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// WriteFile replaces a file durably and in one step. Only its owner can read a new one.
+func WriteFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return Sync(dir)
+}
