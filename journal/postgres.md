@@ -91,7 +91,7 @@ the load. Its last two steps failed well below that, and were not looked into.
 
 ## The plain design was better than we thought
 
-The design's trial had it at 4,000/s. With each grant as one call of a function, `FOR KEY SHARE` as
+A first trial had it at 4,000/s. With each grant as one call of a function, `FOR KEY SHARE` as
 the only lock that a grant takes, and a reviewer that locks only what already looks like garbage, it
 held 8,000/s. 128 connections did better than 48 in short steps (8,000/s against 5,188/s). Its first
 version dropped a connection whenever a caller gave up, and served under half of 5,000/s on an

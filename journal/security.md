@@ -1,7 +1,7 @@
 # Credentials
 
 **The problem.** Whoever reached a node's port could fence a host or delete every snapshot. We needed
-three roles and revocation, with two constraints from the rest of the design: a grant is one commit on
+three roles and revocation, with two constraints from the rest of the system: a grant is one commit on
 one shard and must not come to need shard 0, and most grants arrive on trunks, which have one set of
 headers for their whole life. The options below were weighed, and only the chosen ones were built.
 

@@ -1,6 +1,6 @@
 # The torture test
 
-Written by a tester who did not write the system, from the design and the API. `docs/guarantees.md` says what it checks.
+Written by a tester who did not write the system, from its specification and the API. `docs/guarantees.md` says what it checks.
 
 ## How the checker works, and why
 

@@ -42,6 +42,13 @@ compactions fall behind. Twelve 4-core machines, 33,000 a second, just before 71
 
 The short runs say no and the long ones yes. I kept it, on the longer runs and on the trace; it is not proven.
 
+## What a review found
+
+- **A checkpoint could hold up every write.** `Flush` waited for one spill, took the writers' lock, and then waited for
+  another that a write had begun meanwhile. It needs both buffers to be full. `TestAFlushHoldsUpNoWriteThatHasRoom` failed before 19b580b.
+- **Long keys were passed one by one.** An entry has only 25 bytes of its key, and names can share more. With 200,000 such
+  names in the buffer, a read took 5.7 ms at 99f8a5b. Since 19b580b it halves its way there, in 4 µs (one run each).
+
 ## What it costs
 
 - It is our own code where a library's was, and the rows' durability rests on it. It is tested against a map, through crashes.

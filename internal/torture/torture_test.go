@@ -120,7 +120,7 @@ func TestGivenCluster(t *testing.T) {
 	requireClean(t, o, v, err)
 }
 
-// The first routine failure. Pins and publishes arrive a real 90 seconds late,
+// Pins and publishes arrive a real 90 seconds late,
 // some for the first time and some again, after half their chains were reclaimed.
 func TestRetry90SecondsLate(t *testing.T) {
 	o := small(t)
@@ -170,7 +170,7 @@ func TestRetry90SecondsLate(t *testing.T) {
 	}
 }
 
-// The second routine failure, with far fewer rows than a real catalog has. The
+// This has far fewer rows than a real catalog has. The
 // full mark alone must find the garbage. Its leader dies once while it marks and
 // once while it sweeps, and all the while the workload changes the graph.
 func TestFailoverDuringMarkAndSweep(t *testing.T) {
@@ -229,7 +229,7 @@ func failOver(ctx context.Context, r *run, state string, reached func(*api.GetCo
 	return err
 }
 
-// The third routine failure. Half the replies to DELETEs are lost while a chain
+// Half the replies to DELETEs are lost while a chain
 // of 60 is reclaimed from its tip, and readers hold and walk its lower parts.
 func TestLostDeleteRepliesOnADeepChain(t *testing.T) {
 	v := stage(t, small(t), func(ctx context.Context, r *run, s *workload.Session) error {

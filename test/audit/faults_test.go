@@ -59,8 +59,9 @@ func emptyDisk(p *local.Process) error {
 	return os.RemoveAll(p.Dir)
 }
 
-// outvote is the design's case: A and B commit while C is down, both die, and
-// B returns with an old disk. B and C are then a majority that knows too little.
+// outvote is the case that the start gate is for: A and B commit while C is
+// down, both die, and B returns with an old disk. B and C are then a majority
+// that knows too little.
 func (a *audit) outvote(b *local.Process) error {
 	others, old := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b }), b.Dir+".old"
 	b.Kill()

@@ -26,7 +26,7 @@ func TestCacheNeverLies(t *testing.T) {
 		}
 		c, misses, scans := newCache(budget), 0, 0
 		for step := range 5000 {
-			from, to := key(), key()
+			from := key()
 			switch n := random.IntN(100); {
 			case n < 15:
 				p := page{from: from, to: beyond, limit: 1 + random.IntN(4), rows: between(from, beyond)}
@@ -39,7 +39,7 @@ func TestCacheNeverLies(t *testing.T) {
 				truth[from] = fmt.Sprint(step)
 				c.apply([]write{{engine.Put, from, truth[from]}})
 			}
-			from, to = key(), key()
+			from, to := key(), key()
 			want, exists := truth[from]
 			if value, found, known := c.get(from); known && (value != want || found != exists) {
 				t.Fatalf("budget %d, step %d: %q is %q, %v; want %q, %v", budget, step, from, value, found, want, exists)
