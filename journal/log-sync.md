@@ -38,7 +38,8 @@ twenty times. Something else was using the disk during one of them.
 
 A write-ahead log in the local store would keep most short-lived objects from ever getting blocks, and
 recycling files would save the discards. Either would raise the one-machine figure and do nothing for a
-real bucket, and the first could move the stalls to the kernel's writeback.
+real bucket, and the first could move the stalls to the kernel's writeback. It was built later
+([local-store.md](local-store.md)).
 
 ## Two cores are too few
 

@@ -26,7 +26,7 @@ func TestCacheNeverLies(t *testing.T) {
 		}
 		c, misses, scans := newCache(budget), 0, 0
 		for step := range 5000 {
-			from := key()
+			from, _ := key(), key()
 			switch n := random.IntN(100); {
 			case n < 15:
 				p := page{from: from, to: beyond, limit: 1 + random.IntN(4), rows: between(from, beyond)}
