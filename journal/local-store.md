@@ -12,7 +12,9 @@ for it in between, and a power cut can leave a file with the right size and chec
 bytes. The posix backend's one hook runs before it writes the checksum.
 
 So versitygw keeps the protocol and the listing walk, and `files.go` writes, reads and
-deletes objects itself: sync, then name, then sync, with the key locked for the last two.
+deletes objects itself: sync, then name, then sync, with the key locked for the last two. Objects of up to
+128 KiB now go [through a log](#a-log-for-small-objects) instead, and the shared `syncfs` of the next three
+sections is gone. It was last in be75477.
 
 ## How to sync
 
@@ -65,9 +67,72 @@ seen `syncfs` take 0.9 s and had wrongly taken that for the worst case.
 Now a caller waits 250 ms for a shared sync, then uses fsync, as do all others for 10 s. PUTs under way are
 bounded, and get 503 beyond that. Connections are bounded by the descriptors there are. The table above is from before this.
 
+## A log for small objects
+
+On one machine the store's files [filled the disk's queue](log-sync.md), and the catalog's syncs waited
+behind them. Most of those files live for under a minute. So a small object is now appended to a log, with one
+write and one flush for all that wait, and its file is left in the page cache. A checkpoint syncs the files
+that are still there a minute after their segment ended, 16 at a time, spread over most of the time that the
+segment took to fill. Segments are written over, so the log needs no new blocks and no discards.
+
+One quiet 32-core machine, 20 million layers, 8,000 references a second, alternately on one cluster. The old
+runs measured 50 s. The new ones measured 120 s, to include checkpoints. The disk's figures are for 20 s
+periods once deletions had begun.
+
+| | be75477 | 99f8a5b |
+|---|---|---|
+| Pin p99 in the worst 10 s, ms | 61, 90, 75 | 26, 13, 14 |
+| Pin p99, ms | 23, 45, 35 | 18, 11, 11 |
+| Add p99 in the worst 10 s, ms | 66, 101, 84 | 36, 19, 18 |
+| Publish p50, ms | 54, 57, 49 | 19, 15, 15 |
+| Writes a second, the Raft logs' included | 37,000 to 42,000 | 13,000 to 17,500 |
+| Each takes, ms | 1.1 to 1.6 | 0.15 to 0.4 |
+| Discards a second | 1,900 to 2,500 | under 30 |
+| The store's cores | 3.8, 3.9, 3.9 | 4.6, 4.2, 4.2 |
+
+The host was short of CPU in the first new run. An early version served 15,000 a second with 3 million layers,
+but at a p99 of 975 ms, with the disk under 80% busy and about 26 cores in use.
+
+**The costs.** An object that lasts is written twice. The log takes about 3.5 GB at this rate, by calculation,
+and at most about 9 GiB before small objects are synced one by one again. It gives way on a full disk. A deleted
+object's bytes stay in it for about two minutes. About 1 GB of pages is dirty. The store's CPU did not fall, and
+we did not find out why it is over 1 ms an object. Large objects now always use fsync. A real bucket gains nothing.
+
+**Not measured:** a kernel that writes dirty pages back after 30 s, which is the default. This one waits 600 s.
+There about half of the short-lived files would get blocks, in the kernel's own bursts. Nor did we measure a
+start with a full log, or try other values for the pace and the gap between commits. Recycling files was not
+built: a GET in flight could read the next object's bytes, and the discards are gone without it.
+
+**A kill is not a power cut.** A replay after a mere kill would undo what someone had done to the files by hand.
+So the store notes the boot and the mount, and replays only if they have changed or a sync has failed. Before
+Linux 6.8, and on file systems that we do not know, it always replays. A clean stop empties the log, if it is given the time.
+
+### What e2fsck did to synced files
+
+We added deletes and large objects to `make power-cut`. With a journal it always passed. On ext4 without one it
+failed in three ways, and the model of the disk had seen none of them.
+
+1. **A directory moved.** It had the inode of a removed file whose name was still on the disk, and e2fsck kept
+   that name and cleared the right one. Now removals are synced before a new directory is relied on.
+2. **The whole log vanished,** in 6 runs of 16. Removed files still claimed blocks that had been given away.
+   e2fsck made copies for them before it had found the log's directory, and put one on top of it. Now, without a
+   journal, a removed file that has blocks is synced before they are freed.
+3. **A new directory's logged objects were lost,** in 1 run of 38. We did not have the image. Our reading is that the
+   directory's name reached the disk and its inode did not, so that it came back as a file. Now it is synced before the first record.
+
+After the last fix, 14 runs of 14 passed without a journal. That is too few to prove the third. And another
+program's removed files could do the first two to us. **Give a store that matters a file system with a journal.**
+
+## The nodes' side
+
+minio-go builds a request and derives the day's key for each presigned URL. `presign.go` does neither, and a
+test requires the same URLs from both. On a very busy machine a PUT's URL took 53, 45 and 22 µs at be75477, and
+4.2, 4.5 and 4.2 µs at 99f8a5b. The HEAD before a seal uses such a URL too. No gain shows in the nodes' total CPU in
+the runs above. A profile of versitygw was flat, with signatures at 16%, so it was left alone, as was the batch DELETE.
+
 ## What we chose not to do
 
-- **Sync a DELETE.** An object that comes back is a stray, which the reconciler removes.
+- **Promise that a DELETE is durable.** It waits for its record, but succeeds without one on a full disk. An object that comes back is a stray, which the reconciler removes.
 - **Remove empty directories.** There are 32 for each shard, and without removal there is no race with a PUT or LIST.
 - **Call `syncfs` at start**, to cover names that a killed run had not synced. It would make each start wait for other
   programs. Each directory is synced when it is first used instead.
@@ -79,7 +144,11 @@ bounded, and get 503 beyond that. Connections are bounded by the descriptors the
 `files_test.go` checks the order of syncs against a model of the disk. It failed, as it should, for each of four
 mutants: no sync of the file, no lock for readers, no sync on first use, and no sync of parent directories.
 
+`log_test.go` runs random steps on that model, and cuts the power of a copy before every sync. `make mutants` plants
+[18 bugs](../docs/mutants.md#the-local-store) in the store, and each is caught.
+
 `make power-cut` kills a loaded store on a loop device, and checks a copy of the device after `e2fsck`, with and
-without a journal. None of 11,831 objects that a PUT, HEAD or 412 had vouched for was lost, and no other was torn.
-With the file's sync removed, all were lost or torn. It does not model a disk's own cache, so the extra flush
+without a journal. Before the log, none of 11,831 objects that a PUT, HEAD or 412 had vouched for was lost, and no other was torn.
+With the file's sync removed, all were lost or torn. It now also deletes, cuts again after a replay and after a stop,
+runs until segments are written over, and fills the disk. It does not model a disk's own cache, so the extra flush
 after `syncfs` rests on our understanding of ext4 and not on a test.
