@@ -23,6 +23,7 @@ var root = &cobra.Command{
 }
 
 func main() {
+	arrangeHelp()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	cmd, err := root.ExecuteContextC(ctx)
 	stop()
