@@ -148,6 +148,20 @@ func silentHost(w *world) {
 	w.waitForStatus(0, "All is well.")
 }
 
+func TestStatusMissesADeadNodeOnPostgres(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Engine: config.EnginePostgres}))
+	living, dead := w.cluster.Nodes()[0], w.cluster.Nodes()[1]
+	w.wantText(w.cli(2, "node", "remove", "http://unknown"), "no dead node")
+	dead.Kill()
+	eventually(w, "its leases have run out", func() bool {
+		return slices.Equal(ask(w, w.sdk.Raw().GetTopology, &api.GetTopologyRequest{}).Leaders, []string{living.URL, living.URL})
+	})
+	w.waitForStatus(1, dead.URL, "no answer")
+	w.cli(0, "node", "remove", dead.URL)
+	w.waitForStatus(0, "All is well.")
+}
+
 // waitForStatus waits, because on a busy machine a part may not answer in time.
 func (w *world) waitForStatus(code int, parts ...string) {
 	w.Helper()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -70,6 +71,10 @@ type Engine interface {
 	// many shards it knows of. Both may be stale.
 	Nodes() []string
 	Shards() int
+
+	// SetDuty drains or removes a node, or puts it back, and returns the shards
+	// that it still has replicas of. A refusal wraps cluster.ErrRefused.
+	SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error)
 
 	// Trouble returns why nothing should be deleted on a shard that this node
 	// leads, such as replicas that differ, or nil.

@@ -6,13 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/ids"
 )
-
-// A placer is an engine that keeps its replicas on the nodes.
-type placer interface {
-	SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error)
-}
 
 var duties = map[api.Duty]cluster.Duty{
 	api.Duty_DUTY_IN_SERVICE: cluster.InService,
@@ -22,15 +16,11 @@ var duties = map[api.Duty]cluster.Duty{
 
 // SetNodeDuty needs no shard, so it works while one is down.
 func (c calls) SetNodeDuty(ctx context.Context, req *api.SetNodeDutyRequest) (*api.SetNodeDutyResponse, error) {
-	engine, places := c.engine.(placer)
-	if !places {
-		return nil, api.Errorf(api.InvalidArgument, "with this engine a node has no replicas; just stop it")
-	}
 	duty, known := duties[req.Duty]
 	if !known {
 		return nil, api.Errorf(api.InvalidArgument, "duty: name one")
 	}
-	shards, err := engine.SetDuty(ctx, req.Node, duty)
+	shards, err := c.engine.SetDuty(ctx, req.Node, duty)
 	if errors.Is(err, cluster.ErrRefused) {
 		return nil, api.Errorf(api.InvalidArgument, "%v", err)
 	} else if err != nil {

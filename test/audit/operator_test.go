@@ -138,21 +138,19 @@ func TestStatus(t *testing.T) {
 		a.expect("status", "it is unwell at once when "+what, failure != "", true)
 		says(what, 1, status, words...)
 	}
-	if *engine == config.EngineRaft { // with PostgreSQL, a node that stops leaves the list
-		for _, h := range harms[:2] {
-			for _, node := range nodes {
-				says("all is well", 0, status, "All is well")
-				a.local(h.do(node))
-				unwell(h.name+" a node", node.URL, "no answer")
-				a.local(h.undo(node))
-			}
+	for _, h := range harms[:2] {
+		for _, node := range nodes {
+			says("all is well", 0, status, "All is well")
+			a.local(h.do(node))
+			unwell(h.name+" a node", node.URL, "no answer")
+			a.local(h.undo(node))
 		}
-		says("all is well", 0, status, "All is well")
-		nodes[0].Kill()
-		nodes[1].Kill()
-		unwell("two nodes are dead", nodes[0].URL, nodes[1].URL)
-		a.local(a.startAll(nil))
 	}
+	says("all is well", 0, status, "All is well")
+	nodes[0].Kill()
+	nodes[1].Kill()
+	unwell("two nodes are dead", nodes[0].URL, nodes[1].URL)
+	a.local(a.startAll(nil))
 	a.mustRun("gc", "pause", "--reason=an-audit")
 	unwell("deletion is paused", "an-audit")
 	a.mustRun("gc", "resume")

@@ -2,11 +2,13 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -89,7 +91,8 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	r := &roster{leaders: map[ids.Shard]string{}}
 	var b pgx.Batch
 	b.Queue(`SELECT tidemark.renew($1, $2)`, e.Config.URL, leaseTerm)
-	b.Queue(`SELECT url, array(SELECT shard FROM tidemark.leases l WHERE l.url = n.url) FROM tidemark.nodes n ORDER BY url`).
+	b.Queue(`SELECT url, array(SELECT shard FROM tidemark.leases l WHERE l.url = n.url)
+		FROM (SELECT url FROM tidemark.nodes UNION SELECT url FROM tidemark.lost) n ORDER BY url`).
 		Query(func(rows pgx.Rows) error {
 			var url string
 			var shards []int32
@@ -125,4 +128,18 @@ func (e *Engine) leave(conn *pgx.Conn) {
 	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		e.Log.Warn("the leases are left to run out", "error", err)
 	}
+}
+
+// SetDuty takes a lost node off the list. A node has no replicas, so there is nothing else to order.
+func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error) {
+	if duty != cluster.Removed {
+		return nil, fmt.Errorf("%w: with PostgreSQL a node has no replicas; just stop or start it", cluster.ErrRefused)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	forgotten, err := e.pool.Exec(ctx, `DELETE FROM tidemark.lost WHERE url = $1`, url)
+	if err == nil && forgotten.RowsAffected() == 0 {
+		err = fmt.Errorf("%w: no dead node is called %q; with PostgreSQL, one that runs is removed by stopping it", cluster.ErrRefused, url)
+	}
+	return nil, err
 }

@@ -24,6 +24,11 @@ CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.leases (
     url   text NOT NULL REFERENCES tidemark.nodes ON DELETE CASCADE
 );
 
+-- Nodes that fell silent without leaving. They stay listed, so that they are missed.
+CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.lost (
+    url text PRIMARY KEY
+);
+
 -- Fails if a commit that is acknowledged now could be lost (P1). Every commit
 -- asks, because a reload can change these settings under a running node.
 CREATE OR REPLACE FUNCTION tidemark.require_durable(standbys integer) RETURNS void AS $$
@@ -75,8 +80,11 @@ BEGIN
     PERFORM pg_advisory_xact_lock(hashtext('tidemark.renew'));
     -- If the caller was silent too, it may be the database that stood still.
     IF EXISTS (SELECT FROM tidemark.nodes WHERE url = me AND seen > now() - term / 2) THEN
-        DELETE FROM tidemark.nodes WHERE url <> me AND seen NOT BETWEEN now() - term AND now() + term;
+        WITH silent AS (
+            DELETE FROM tidemark.nodes WHERE url <> me AND seen NOT BETWEEN now() - term AND now() + term RETURNING url
+        ) INSERT INTO tidemark.lost SELECT url FROM silent ON CONFLICT DO NOTHING;
     END IF;
+    DELETE FROM tidemark.lost WHERE url = me;
     INSERT INTO tidemark.nodes VALUES (me, now()) ON CONFLICT (url) DO UPDATE SET seen = now();
     LOOP
         SELECT url, count(shard) AS leads INTO idlest
