@@ -66,12 +66,23 @@ func (v View) crowd(url string, among []string) (n int) {
 	return n
 }
 
-// byFit orders nodes as homes for a replica beside others: the emptier zone
-// first, and then the lighter load.
-func (v View) byFit(others []string, l loads) func(a, b string) int {
-	return func(a, b string) int {
-		return cmp.Or(cmp.Compare(v.crowd(a, others), v.crowd(b, others)), l.compare(a, b))
+// bestHome chooses a node for a replica beside others: the emptier zone, then the
+// lighter load, then the fewest shards in common. Fixed groups of three would
+// leave all the work of a dead or slow node to two (journal/slow-machines.md).
+func (v View) bestHome(spares, others []string, l loads) string {
+	shared := map[string]int{}
+	for _, members := range v.Members {
+		for _, other := range others {
+			if members.At(other) != 0 {
+				for _, url := range members.Voters {
+					shared[url]++
+				}
+			}
+		}
 	}
+	return slices.MinFunc(spares, func(a, b string) int {
+		return cmp.Or(cmp.Compare(v.crowd(a, others), v.crowd(b, others)), cmp.Compare(l[a], l[b]), cmp.Compare(shared[a], shared[b]))
+	})
 }
 
 // spares returns the nodes that could take a replica.
@@ -94,7 +105,7 @@ func (v View) NextCharter() (ids.Shard, Members, bool) {
 			var urls []string
 			load := v.loads()
 			for spares := v.spares(Members{}); len(spares) > 0 && len(urls) < replicas; spares = v.spares(Charter(urls)) {
-				urls = append(urls, slices.MinFunc(spares, v.byFit(urls, load)))
+				urls = append(urls, v.bestHome(spares, urls, load))
 			}
 			return shard, Charter(urls), len(urls) > 0
 		}
@@ -150,7 +161,9 @@ func (p planner) surplus(voters []string) string {
 	if leaving := slices.DeleteFunc(slices.Clone(voters), func(url string) bool { return !p.leaving(url) }); len(leaving) > 0 {
 		return slices.Min(leaving)
 	}
-	return slices.MaxFunc(voters, p.byFit(voters, p.load))
+	return slices.MaxFunc(voters, func(a, b string) int {
+		return cmp.Or(cmp.Compare(p.crowd(a, voters), p.crowd(b, voters)), p.load.compare(a, b))
+	})
 }
 
 // bestMove begins the move that does most to spread a shard over zones, or else
@@ -200,7 +213,7 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 	switch {
 	case len(staying) >= p.replicas || len(members.Learners) > 0:
 	case len(spares) > 0:
-		spare := slices.MinFunc(spares, p.byFit(staying, p.load))
+		spare := p.bestHome(spares, staying, p.load)
 		p.load[spare]++
 		return Change{Add, members.NextID(), spare}, true
 	case len(staying) >= fewestVoters && len(staying) < len(members.Voters):
