@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/certs"
@@ -60,6 +61,9 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		ctx, cancel := r.limit(cmd.Context())
 		defer cancel()
 		err := errors.Join(run(ctx, r, args), r.table.Flush())
+		if errors.Is(err, api.Unavailable) && r.credential == nil && strings.HasPrefix(r.nodes[0], "https:") {
+			err = fmt.Errorf("%w\na node with TLS wants --credential or TIDEMARK_CREDENTIAL", err)
+		}
 		// After Ctrl-C too, so that a request which was cut short leaves no hold.
 		settle, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
