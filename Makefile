@@ -54,7 +54,8 @@ bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minu
 	$(STANDARD) stampede --rate 4000
 	$(STANDARD) purge --rate 4000 --count 1000000
 
-plots: ## Draw docs/results/*.svg from the tables beside them (needs gnuplot)
+plots: ## Draw docs/results/*.svg from the tables beside them, with gnuplot from Debian
+	@command -v gnuplot >/dev/null || { apt-get update && apt-get install -y --no-install-recommends gnuplot-nox; }
 	cd docs/results && gnuplot plots.gnuplot
 
 bench-peers: build system-packages ## Measure PEERS (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
