@@ -75,6 +75,14 @@ gets the same servers.
 
 With both settings, a quiet machine had a p99 of 16 to 18 ms at 6,000/s, and 25 to 28 at 12,000.
 
+## A dead node was not missed
+
+The list of nodes was the table of leases, so a dead node left it in 1.5 s, and `status` said that all was
+well. The audit found that. Listing the founders would have alarmed for ever about one that was stopped for
+good, and would miss those that joined later. So a node whose leases run out moves to a table `lost`, and one
+that is stopped just leaves. `node remove` takes it from there. The table is unlogged, as the leases are: a
+logged write would make every renewal wait for the standbys.
+
 ## What is left
 
 The first quiet search (`69d6851`, with the 16 GB) held 16,971/s for 4 s, then slowed down, and
