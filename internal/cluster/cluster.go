@@ -133,11 +133,9 @@ type Digest struct {
 // A Report is what a node says about itself.
 type Report struct {
 	URL              string
-	Zone             string        `json:",omitempty"`
-	Shards, Replicas int           // from its configuration
-	Full             bool          `json:",omitempty"` // its disk is
-	CommitTime       time.Duration `json:",omitempty"` // lately, on the shards that it leads
-	Slow             bool          `json:",omitempty"` // see Pace
+	Zone             string `json:",omitempty"`
+	Shards, Replicas int    // from its configuration
+	Full             bool   `json:",omitempty"` // its disk is
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members

@@ -17,7 +17,7 @@ func (v View) Leaders() map[ids.Shard]string {
 			continue
 		}
 		s.fit[shard] = v.fitToLead(shard)
-		if !v.mayLead(url) && len(s.fit[shard]) > 0 {
+		if !v.willing(url) && len(s.fit[shard]) > 0 {
 			url = s.fit[shard][0]
 		} else if v.catchingUp(shard) {
 			s.fit[shard] = nil
@@ -43,11 +43,9 @@ func (v View) catchingUp(shard ids.Shard) bool {
 	return false
 }
 
-func (v View) mayLead(url string) bool { return v.willing(url) && !v.Nodes[url].Slow }
-
 func (v View) fitToLead(shard ids.Shard) (urls []string) {
 	for id, url := range v.Members[shard].Voters {
-		if v.replica(shard, id, url).Ready && v.mayLead(url) {
+		if v.replica(shard, id, url).Ready && v.willing(url) {
 			urls = append(urls, url)
 		}
 	}

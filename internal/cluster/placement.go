@@ -68,7 +68,7 @@ func (v View) crowd(url string, among []string) (n int) {
 
 // bestHome chooses a node for a replica beside others: the emptier zone, then the
 // lighter load, then the fewest shards in common. Fixed groups of three would
-// leave all the work of a dead or slow node to two (journal/slow-machines.md).
+// leave all the work of a dead node to two (journal/slow-machines.md).
 func (v View) bestHome(spares, others []string, l loads) string {
 	shared := map[string]int{}
 	for _, members := range v.Members {

@@ -70,7 +70,6 @@ type Engine struct {
 	self     gossip.Caller
 	lock     *os.File
 	peers    *gossip.Peers
-	timing   timing
 	cache    *pebble.Cache
 	rebuilds *rate.Limiter
 	room     atomic.Int32
@@ -132,7 +131,6 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	for ctx.Err() == nil {
 		changed := e.peers.Changed()
 		e.measureRoom()
-		e.measurePace()
 		for shard, members := range e.peers.Members() {
 			if members.At(e.self.URL) != 0 {
 				e.addKeeper(shard, 0)
@@ -189,7 +187,6 @@ func (e *Engine) running(shard ids.Shard) *replica {
 func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
-		CommitTime: time.Duration(e.timing.commitTime.Load()), Slow: e.timing.slow.Load(),
 		Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()

@@ -69,12 +69,9 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	s.order.Lock()
 	defer s.order.Unlock()
 	s.buffer = rows.AppendCommit(s.buffer[:0], guard, batch)
-	began, wait := time.Now(), s.propose(s.buffer)
+	wait := s.propose(s.buffer)
 	return func() error {
 		_, err := wait(nil)
-		if err == nil {
-			s.r.k.e.timing.committed(began)
-		}
 		return err
 	}
 }
