@@ -98,7 +98,8 @@ A silent node's last setting now counts until it is replaced. The test is unchan
 
 ## The long rounds
 
-Each seed ran for ten minutes on an 8-core machine of its own.
+Up to d8288f5, each seed ran for ten minutes on an 8-core machine of its own. The last two rounds were run by a
+reviewer, with all seeds and the audit on one machine and the disks in memory. At cc98723 its load was over 300 on 32 cores.
 
 | Commit | Seeds | Result |
 |---|---|---|
@@ -106,6 +107,8 @@ Each seed ran for ten minutes on an 8-core machine of its own.
 | 4d65c0f | 1–6 | Seed 3 hit the port clash above; fixed. The others were clean. |
 | 9c19124, after the work on speed | 1–7 | Clean: 1,179 faults, 4.2 million acknowledged calls. |
 | d8288f5 | 1–8 | Clean: 1,338 faults, 4.8 million. |
+| cc98723 | 1–10 | Clean: 1,577 faults, 5.6 million. |
+| ba31c75 | 2, 8, 9, 10 | Clean: 558 faults, 2.0 million, in nine minutes each. |
 
 The run on separate machines was made at 65b74a0 and d8288f5, with the same 25 faults, and was clean both times.
 In the first, the audit crawled while it waited on the destroyed machine, and I put an empty machine at
@@ -113,3 +116,5 @@ that address, after the faults had ended, so that it could finish.
 
 None of these found the two bugs in `docs/replication.md`. A benchmark did, by accident, because its shards
 took minutes to rebuild and torture's take milliseconds. Torture needs a shape with big shards.
+
+Nor could any find the growth of memory that ba31c75 limits: their catalogs are small, and the long rounds do not watch memory.
