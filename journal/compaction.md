@@ -57,4 +57,11 @@ that template would spread them. [write-back.md](write-back.md) and [hot-shard.m
 With `cache_mib = 1024`, a node sat at 2.9 GB: 1.1 GB of Go heap, which I had allowed so as to collect less
 often, and 1.7 GB outside it for a 1 GB cache, probably the C allocator's waste. I had read "stable for half an
 hour" as "bounded". A burst of calls added 0.7 GB, and a 3.6 GB limit killed nine of eleven nodes, each death
-loading the rest. Allow a node four times its cache, and 4 GiB at least.
+loading the rest.
+
+**I then made the same mistake again.** With the [write-back buffer](write-back.md) the cache was halved, nodes peaked at 2.9 GB at
+80,000 a second, and I took that for a bound. Fourteen minutes later, at a tenth of that rate, a 3.5 GiB limit began to kill them; four died, and a shard
+stopped. `/proc/PID/smaps` had what I should have looked at the first time: 2.2 GB in 60 to 70 of glibc's arenas, for a cache of
+512 MB. A thread that waits for the disk makes Go start another, each thread gets an arena, and an arena keeps the most that it
+ever held. Nodes whose rows fitted in memory had 22 threads and 1 GB there, which is why smaller runs never showed it. The binary now asks
+glibc for two arenas (ba31c75). `docs/benchmarks.md` has the run after that.

@@ -102,3 +102,12 @@ The hole was always there. It grew to 50 ms when the news of a commit began to w
 once would only make it small again. Now a list carries the term of its entry, and a replica that hears no leader and has that
 very entry takes the list as proof of the commit. `TestTheLeaderDiesAsARemovalCommits` stages it, and failed
 three times of three without the fix. The first test is unchanged.
+
+## On separate machines
+
+At cc98723, twelve machines and 50,000 references a second: the slowest pin on the failed machine's shards took 1.5 s when it was frozen, 0.8 s when it was
+cut off and 1.1 s when it was killed. On the others it was under 0.3 s. The spikes of 510 ms, which one three-machine cluster had shown twice a minute, were
+gone from its next run with the shorter TCP timeout.
+
+One stall is **unexplained**. At 38,000 a second on twelve 4-core machines (714df69), one leader stood still for 1.5 s and was deposed, 80 s after a restart, while probes on every machine saw no
+slow disk or clock. A second run with timers on the log and on applying did not show it.

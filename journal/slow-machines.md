@@ -33,3 +33,15 @@ do the work of twelve, and a slow cluster became a failing one. I had guessed th
 
 Move one shard at a time, only to a node that says it has room, and keep a share on the slow node so that it can be measured.
 Until then, an operator should drain a machine whose `tidemark_call_seconds` stand out.
+
+## On sound machines
+
+With the four starved machines replaced, and 24 shards, 60,000 a second were held (cc98723). At 80,000, 21 shards stayed
+near 30 ms and three fell seconds behind, one of them the top template's. A busy node's profile then has 31% in Pebble's point reads, two
+fifths of it in reading files, for the chains of cold snapshots. **That is the next bottleneck**, with leaders that are spread by count and
+not by load.
+
+**A rebuild near the peak still hurts.** At 50,000 a second, replacing a dead machine's replicas took the hottest shard over
+5 s for 23 s, and the others to a few hundred ms for some seconds. The logs show why. A new replica passes the start gate by making its shard change leader, so six shards moved at
+once, and more followed for balance. The hottest landed on a node with none of its rows in memory, which also had to send the rebuild.
+To try: admit a replica whose ID is new with no change of leader (the model must check that first), and let a follower send the rows.

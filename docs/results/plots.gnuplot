@@ -6,7 +6,7 @@ set output "rates.svg"
 set xlabel "references a second"
 set ylabel "p99 of the slower grant, ms"
 set logscale y
-set yrange [10:1000]
+set yrange [10:200]
 plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title word("3 6 12", i+1)." machines", \
      50 with lines dashtype 2 linecolor "black" title "the limit"
 
@@ -17,12 +17,17 @@ set yrange [1:10000]
 plot "200-million.tsv" using ($1/60):4 with lines title "p99", "" using ($1/60):3 with lines title "median", \
      50 with lines dashtype 2 linecolor "black" notitle
 
+set output "faults.svg"
+set xlabel "seconds at 50,000 a second: frozen at 30, cut off at 69, killed at 110, rebuilt from 170"
+plot "faults.tsv" using 1:3 with lines title "p99", "" using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
 set output "machines.svg"
 unset logscale y
 set xlabel "catalog machines, 4 cores each"
 set ylabel "references a second"
 set xrange [0:13]
-set yrange [0:42000]
-plot "machines.tsv" using 1:2 with linespoints title "highest fixed rate held", \
-     "" using 1:3 with linespoints title "search, one generator", \
-     10000*x/3 with lines dashtype 2 linecolor "black" title "in proportion"
+set yrange [0:52000]
+plot "machines.tsv" using 1:2 with linespoints title "cc98723", \
+     "" using 1:3 with linespoints title "503ccc3", \
+     12500*x/3 with lines dashtype 2 linecolor "black" title "in proportion"
