@@ -107,7 +107,7 @@ three times of three without the fix. The first test is unchanged.
 
 At cc98723, twelve machines and 50,000 references a second: the slowest pin on the failed machine's shards took 1.5 s when it was frozen, 0.8 s when it was
 cut off and 1.1 s when it was killed. On the others it was under 0.3 s. The spikes of 510 ms, which one three-machine cluster had shown twice a minute, were
-gone from its next run with the shorter TCP timeout.
+gone from its next run with the shorter TCP timeout. But the 30-minute run at ba31c75 still had pins of 260 ms in five seconds with no fault, so that was not the whole cause.
 
 One stall is **unexplained**. At 38,000 a second on twelve 4-core machines (714df69), one leader stood still for 1.5 s and was deposed, 80 s after a restart, while probes on every machine saw no
 slow disk or clock. A second run with timers on the log and on applying did not show it.

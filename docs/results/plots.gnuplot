@@ -11,7 +11,7 @@ plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoint
      50 with lines dashtype 2 linecolor "black" title "the limit"
 
 set output "200-million.svg"
-set xlabel "minutes: a node is killed at 8.4, one frozen at 19.4, one cut off at 23.1"
+set xlabel "minutes: a node is killed at 14.0, one frozen at 19.5, one cut off at 21.2"
 set ylabel "pins in each second, ms"
 set yrange [1:10000]
 plot "200-million.tsv" using ($1/60):4 with lines title "p99", "" using ($1/60):3 with lines title "median", \
