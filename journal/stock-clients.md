@@ -32,6 +32,11 @@ protojson took 16% of the nodes' CPU for pins of 30 layers. `server/json.go` wri
 and leaves all else to protojson; a fuzzer compares the two. Writing JSON is now 4% at 40 presigned layers. Requests are
 still parsed twice, so that bad JSON gets a reason. That is 3 to 4%, and I left it.
 
+Unknown fields were ignored at first, as gRPC ignores them. But JSON is typed by hand, and a misspelt `parent` made a
+root without a word. They are refused now, also in gzip and in gRPC's frames. The price is that a client which uses a
+new field fails on an older node, which is better than being half understood. Binary requests are not searched for
+unknown fields: a compiler has checked their spelling, and nodes of two versions must understand each other during an upgrade.
+
 ## Relays
 
 Two calls in three reach a node that does not lead their shard. `GetSnapshot`, `GetLayer`, `Seal` and `Heartbeat` were relayed over

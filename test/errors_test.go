@@ -150,6 +150,7 @@ func malformedRequests(w *world) {
 		{"ListSnapshots", `{"pageSize": -1}`, "page_size"},
 		{"Pin", `{"token": `, "JSON"},
 		{"Pin", `{"token": 7}`, "token"},
+		{"AddLayers", strings.Replace(add("disk", 1, sum), "{", fmt.Sprintf(`{"parnet": %q, `, s.Head), 1), `unknown field "parnet"`},
 		{"RegisterHost", fmt.Sprintf(`{"host": %q, "bootId": "1"}`, strings.Repeat("h", 1<<20)), "1 MiB"},
 	} {
 		for _, node := range w.cluster.Nodes() {

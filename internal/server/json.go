@@ -10,16 +10,15 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-var lenient = protojson.UnmarshalOptions{DiscardUnknown: true}
-
 // jsonCodec is protojson with a short cut for chains, on which it would spend
 // more than the rest of the call takes (journal/stock-clients.md).
 type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
+// Unmarshal refuses unknown fields, because a misspelt parent would make a root.
 func (jsonCodec) Unmarshal(data []byte, into any) error {
-	return lenient.Unmarshal(data, into.(proto.Message))
+	return protojson.Unmarshal(data, into.(proto.Message))
 }
 
 func (c jsonCodec) Marshal(reply any) ([]byte, error) { return c.MarshalAppend(nil, reply) }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"bytes"
+	"compress/gzip"
 	"io"
 	"net/http"
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
@@ -30,7 +32,8 @@ func screen(next http.Handler) http.Handler {
 }
 
 func check(req *http.Request) error {
-	isJSON := strings.HasPrefix(req.Header.Get("Content-Type"), "application/json") && req.Header.Get("Content-Encoding") == ""
+	contentType := strings.ToLower(req.Header.Get("Content-Type"))
+	isJSON := strings.Contains(contentType, "json")
 	if !isJSON && req.ContentLength >= 0 && req.ContentLength <= maxRequest {
 		return nil
 	}
@@ -38,16 +41,34 @@ func check(req *http.Request) error {
 	if err != nil {
 		return api.Errorf(api.Unavailable, "reading the request: %v", err)
 	}
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	if isJSON && len(body) <= maxRequest {
+		body = unwrap(contentType, body)
+	}
 	if len(body) > maxRequest {
 		return api.Errorf(api.InvalidArgument, "request: it is larger than 1 MiB; layer bytes go to the store, not to a node")
 	}
-	req.Body = io.NopCloser(bytes.NewReader(body))
 	name := strings.ReplaceAll(strings.TrimPrefix(req.URL.Path, "/"), "/", ".")
 	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
 	if method, ok := found.(protoreflect.MethodDescriptor); ok && isJSON {
-		if err := lenient.Unmarshal(body, dynamicpb.NewMessage(method.Input())); err != nil {
+		if err := protojson.Unmarshal(body, dynamicpb.NewMessage(method.Input())); err != nil {
 			return api.Errorf(api.InvalidArgument, "request: it is not a %s in JSON: %v", method.Input().Name(), err)
 		}
 	}
 	return nil
+}
+
+// unwrap takes JSON out of gRPC's frame and out of gzip, if it is in them.
+func unwrap(contentType string, body []byte) []byte {
+	const frameHeader = 5
+	if strings.HasPrefix(contentType, "application/grpc") {
+		body = body[min(frameHeader, len(body)):]
+	}
+	if !bytes.HasPrefix(body, []byte("\x1f\x8b")) {
+		return body
+	}
+	if unzipped, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
+		body, _ = io.ReadAll(io.LimitReader(unzipped, maxRequest+1)) // Connect refuses what is damaged
+	}
+	return body
 }
