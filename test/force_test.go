@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft"
@@ -30,4 +31,9 @@ func twoNodesAreLost(w *world) {
 	w.cli(0, "force-start", "--yes")
 	w.restore(kept)
 	eventually(w, "deletion is paused", func() bool { return strings.Contains(w.collector(0).Paused, "forced") })
+
+	// The alarm is still ringing, and pauses the collector four times a second.
+	w.wantText(w.cli(0, "gc", "resume"), "running")
+	time.Sleep(time.Second)
+	w.expect(w.collector(0).Paused == "", w.collector(0))
 }

@@ -9,9 +9,10 @@ import (
 
 // advance moves the horizon, and pulls the brake if the engine asks for it.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	trouble := c.Trouble()
 	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) {
-		if tx.AdvanceHorizon(); trouble != nil {
+		tx.AdvanceHorizon()
+		// Asked inside the order, so that an alarm which has ended cannot undo a resume.
+		if trouble := c.Trouble(); trouble != nil {
 			tx.Pause("alarm: " + trouble.Error())
 		}
 	})

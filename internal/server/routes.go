@@ -187,6 +187,14 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	return status, err
 }
 
+// ResumeCollector makes its caller wait while the engine's alarm would undo the resume.
+func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	if err := l.Collector.Trouble(); err != nil {
+		return nil, api.Errorf(api.Unavailable, "the collector stays paused while this alarm rings: %v", err)
+	}
+	return l.Shard.ResumeCollector(ctx, req)
+}
+
 // DryRunMark says what the shard's collector would reclaim.
 func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
 	return l.Collector.DryRun(ctx)
