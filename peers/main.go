@@ -51,6 +51,10 @@ func main() {
 	var details, verdicts []byte
 	var failures error
 	for _, system := range flag.Args() {
+		if ctx.Err() != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: interrupted", system))
+			continue
+		}
 		began := time.Now()
 		result, err := o.measure(ctx, system)
 		if err != nil {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -25,5 +27,15 @@ func TestPlainPassesTheBenchmarksChecks(t *testing.T) {
 func TestContainerdReclaims(t *testing.T) {
 	if r, err := containerd.Measure(t.Context(), t.TempDir(), 1000); err != nil || len(r.Took) == 0 || r.IdleP99 == 0 {
 		t.Fatalf("%+v, %v", r, err)
+	}
+}
+
+func TestContainerdStopsWhenInterrupted(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	dir := t.TempDir()
+	_, err := containerd.Measure(ctx, dir, 1000)
+	if blobs, _ := filepath.Glob(dir + "/blobs/*/*"); !errors.Is(err, context.Canceled) || len(blobs) > 1 {
+		t.Fatalf("got %v, after loading %d blobs", err, len(blobs))
 	}
 }

@@ -6,6 +6,7 @@
 package containerd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/bench/score"
+	"github.com/tidemark/tidemark/internal/clock"
 )
 
 const (
@@ -84,11 +86,11 @@ func Measure(ctx context.Context, dir string, layers int) (Result, error) {
 		return Result{}, fmt.Errorf("loading: %w", err)
 	}
 	r := Result{Layers: len(c.heads) * depth}
-	idle, err := c.holdDuring(ctx, func() error { time.Sleep(calm); return nil })
+	idle, err := c.holdDuring(ctx, func() error { clock.Sleep(ctx, calm); return ctx.Err() })
 	var busy score.Histogram
 	for i := 0; i < collections && err == nil; i++ {
 		var during score.Histogram
-		during, err = c.holdDuring(ctx, func() error { return c.collect(ctx, i, &r) })
+		during, err = c.holdDuring(ctx, func() error { return cmp.Or(c.collect(ctx, i, &r), ctx.Err()) })
 		busy.Merge(during)
 	}
 	r.P50, r.P99, r.IdleP50, r.IdleP99 = busy.Millis(0.5), busy.Millis(0.99), idle.Millis(0.5), idle.Millis(0.99)
@@ -105,7 +107,7 @@ func (c *catalog) load(ctx context.Context, chains int) error {
 	}
 	for i := range chains * depth {
 		data := blob(i/depth, i%depth)
-		if err := os.WriteFile(filepath.Join(dir, digest.FromBytes(data).Encoded()), data, 0o400); err != nil {
+		if err := cmp.Or(ctx.Err(), os.WriteFile(filepath.Join(dir, digest.FromBytes(data).Encoded()), data, 0o400)); err != nil {
 			return err
 		}
 	}
@@ -113,7 +115,7 @@ func (c *catalog) load(ctx context.Context, chains int) error {
 	for len(c.heads) < chains {
 		err := c.Update(func(tx *bolt.Tx) (err error) {
 			for end := min(chains, len(c.heads)+chainsAtOnce); len(c.heads) < end && err == nil; {
-				err = c.addChain(boltutil.WithTransaction(ctx, tx))
+				err = cmp.Or(ctx.Err(), c.addChain(boltutil.WithTransaction(ctx, tx)))
 			}
 			return err
 		})
