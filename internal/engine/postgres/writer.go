@@ -142,11 +142,11 @@ func (w *writer) write(commits []*commit) error {
 	guard := commits[0].guard
 	var b pgx.Batch
 	b.Queue(`SELECT tidemark.advance($1, $2, $3, $4, $5)`, int(w.id), guard.Epoch, guard.Seq, len(commits), w.standbys())
-	var points []write
+	var writes []write
 	for _, c := range commits {
-		points = append(points, c.writes...)
+		writes = append(writes, c.writes...)
 	}
-	w.queuePoints(&b, points)
+	w.queueWrites(&b, writes)
 	if err := w.transact(ctx, &b); err != nil {
 		return err
 	}
@@ -162,18 +162,18 @@ func (w *writer) write(commits []*commit) error {
 	return nil
 }
 
-// queuePoints adds the last write to each key, in two statements at most. They
+// queueWrites adds the last write to each key, in two statements at most. They
 // go in the order of their keys, so that neighbours share their pages.
-func (w *writer) queuePoints(b *pgx.Batch, points []write) {
-	slices.SortStableFunc(points, func(a, b write) int { return strings.Compare(a.key, b.key) })
+func (w *writer) queueWrites(b *pgx.Batch, writes []write) {
+	slices.SortStableFunc(writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	var deleted, keys, values [][]byte
-	for i, p := range points {
+	for i, each := range writes {
 		switch {
-		case i+1 < len(points) && points[i+1].key == p.key:
-		case p.op == engine.Delete:
-			deleted = append(deleted, []byte(p.key))
+		case i+1 < len(writes) && writes[i+1].key == each.key:
+		case each.op == engine.Delete:
+			deleted = append(deleted, []byte(each.key))
 		default:
-			keys, values = append(keys, []byte(p.key)), append(values, []byte(p.value))
+			keys, values = append(keys, []byte(each.key)), append(values, []byte(each.value))
 		}
 	}
 	if len(deleted) > 0 {
