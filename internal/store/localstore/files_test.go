@@ -29,12 +29,17 @@ var vouchers = map[string]func(f *files, key string) error{
 		}
 		return err
 	},
-	"a second create": func(f *files, key string) error {
-		if err := create(f, key); err != fs.ErrExist {
+	"a large second create": createAgain(large),
+	"a small second create": createAgain("small"),
+}
+
+func createAgain(data string) func(f *files, key string) error {
+	return func(f *files, key string) error {
+		if err := put(f, key, data, false); err != fs.ErrExist {
 			return errors.Join(errors.New("not told that it exists"), err)
 		}
 		return nil
-	},
+	}
 }
 
 func TestAPutIsDurableAndNeverTorn(t *testing.T) {

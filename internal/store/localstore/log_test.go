@@ -170,6 +170,34 @@ func TestATornFrameEndsItsSegment(t *testing.T) {
 	want(t, d.start(), "after a replay", "first", "bytes", "second", absent)
 }
 
+func TestNothingVouchesForALoggedPutInFlight(t *testing.T) {
+	for name, vouch := range vouchers {
+		d := newModel(t)
+		f := d.start()
+		check(put(f, "a/earlier", "bytes", false))
+		var calls sync.WaitGroup
+		syncing, finish := make(chan struct{}), make(chan struct{})
+		holdUp := sync.OnceFunc(func() { close(syncing); <-finish })
+		d.before = func(path string) error {
+			if filepath.Ext(path) == ".log" {
+				holdUp()
+			}
+			return nil
+		}
+		calls.Go(func() { check(put(f, "a/key", "bytes", false)) })
+		<-syncing
+		calls.Go(func() {
+			if err := vouch(f, "a/key"); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			want(t, d.cut(rand.New(rand.NewPCG(0, 0))).start(), "after "+name+" and a power cut", "a/key", "bytes")
+		})
+		time.Sleep(100 * time.Millisecond) // time to answer too early
+		close(finish)
+		calls.Wait()
+	}
+}
+
 // A PUT that has its record may not have its name yet.
 func TestACheckpointWaitsForAPutInFlight(t *testing.T) {
 	d := newModel(t)
