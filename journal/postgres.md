@@ -18,6 +18,18 @@ transactions a second, commits included. With 32 MiB, one-second steps passed up
 5,657/s with 1 GiB; but the long steps near 5,000/s had a p99 of 436 to 1,196 ms, against 132 to 151.
 A catalog far larger than memory was not measured, and will be slower.
 
+The arbiter later got [a cache of its own](hot-shard.md), above this one, so some rows are kept twice. That is
+about 4 MB a shard. It has only layers, snapshots and links, and no scans or gaps, so it cannot take this one's place.
+We tried: `10614aa` with and without the engine's cache, in turns, three times each. The load was 1,000 references a second for
+20 s, on 500,000 layers, with everything on four cores and in memory.
+
+| | Pin p50, ms | Pin p99, ms | Add p99, ms | A node's peak, MiB |
+|---|--:|--:|--:|--:|
+| Both caches | 1.9, 2.1, 2.1 | 5.8, 7.5, 7.0 | 7.5, 9.5, 8.7 | 765, 754, 815 |
+| The arbiter's alone | 8.0, 6.7, 6.6 | 29.2, 22.1, 22.0 | 32.1, 24.2, 25.5 | 425, 540, 501 |
+
+That is with the database on loopback; a network would add its round trip to every miss. Both stay.
+
 Copying the whole shard into memory was not tried: memory must not grow with rows.
 
 ## Commits
