@@ -37,7 +37,7 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 				return err
 			}
 			defer file.Close()
-			source, err := scan(ctx, kind, file)
+			source, err := sourceOf(ctx, kind, file)
 			if err != nil {
 				return err
 			}
@@ -50,8 +50,8 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 	root.AddCommand(cmd)
 }
 
-// scan keeps a file in one piece if it can, so that the layer's checksum is the file's.
-func scan(ctx context.Context, kind string, file *os.File) (client.Source, error) {
+// sourceOf keeps a file in one piece if it can, so that the layer's checksum is the file's.
+func sourceOf(ctx context.Context, kind string, file *os.File) (client.Source, error) {
 	const largestPut = 5 << 30
 	if info, err := file.Stat(); err == nil && info.Size() > largestPut {
 		return client.Split(ctx, kind, file, info.Size())

@@ -22,16 +22,14 @@ on record for ever, and deletions for collector.token_window plus collector.keep
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		first, cancel := context.WithTimeout(ctx, briefly)
-		defer cancel()
-		topology, err := r.Raw().GetTopology(first, &api.GetTopologyRequest{})
+		shards, err := countShards(ctx, r)
 		if err != nil {
 			return err
 		}
 		from := time.Now().Add(-since).UnixMilli()
-		err = r.fences(ctx, from)
-		for shard := 0; shard < len(topology.Leaders) && err == nil; shard++ {
-			err = r.deletions(ctx, &api.ListDeletionsRequest{Shard: uint32(shard), SinceUnixMs: from, PageSize: 1000})
+		err = r.printFences(ctx, from)
+		for shard := 0; shard < shards && err == nil; shard++ {
+			err = r.printDeletions(ctx, &api.ListDeletionsRequest{Shard: uint32(shard), SinceUnixMs: from, PageSize: 1000})
 		}
 		return err
 	})
@@ -42,7 +40,7 @@ on record for ever, and deletions for collector.token_window plus collector.keep
 // The lines are not aligned as a table, which would keep millions in memory.
 const auditLine = "%s  %-7s  %s  %s"
 
-func (r *remote) fences(ctx context.Context, from int64) error {
+func (r *remote) printFences(ctx context.Context, from int64) error {
 	for h, err := range r.Holders(ctx, "") {
 		if err == nil && h.Fenced && h.FencedUnixMs >= from {
 			r.row(fmt.Sprintf(auditLine, timeOf(h.FencedUnixMs), "fenced", h.Id, fmt.Sprintf("host %q: %q", h.Host, h.FenceReason)))
@@ -55,8 +53,8 @@ func (r *remote) fences(ctx context.Context, from int64) error {
 	return nil
 }
 
-// deletions stops at the present, which a busy shard would never let it pass.
-func (r *remote) deletions(ctx context.Context, req *api.ListDeletionsRequest) error {
+// printDeletions stops at the present, which a busy shard would never let it pass.
+func (r *remote) printDeletions(ctx context.Context, req *api.ListDeletionsRequest) error {
 	for until := time.Now().UnixMilli(); ; {
 		page, err := r.Raw().ListDeletions(ctx, req)
 		if err != nil {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/node"
 	"github.com/tidemark/tidemark/internal/store"
@@ -48,7 +48,7 @@ Read docs/operations.md first.`,
 			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders}); err != nil {
 				return err
 			}
-			clock.Sleep(ctx, node.DeleteLease)
+			time.Sleep(node.DeleteLease) // Ctrl-C must not let the new nodes start while old ones may delete
 			fmt.Fprintln(cmd.OutOrStdout(), "now start the new nodes with empty directories, and run tidemark fsck")
 			return nil
 		})

@@ -99,14 +99,14 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.series, "series", "", "save a line of JSON for each second to this file, for plots")
 }
 
-func (f *benchFlags) scenario(name, short, things string, count int, make func(int) bench.Scenario) *cobra.Command {
+func (f *benchFlags) scenario(name, short, things string, count int, ofSize func(int) bench.Scenario) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: name, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if count < 1 {
-				return fmt.Errorf("count: use 1 or more %s", things)
+				return fmt.Errorf("%w: count: use 1 or more %s", errUsage, things)
 			}
-			f.Scenario = make(count)
+			f.Scenario = ofSize(count)
 			return f.run(cmd, 10*time.Second)
 		},
 	}
@@ -126,11 +126,11 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 		f.Warmup = min(max(f.Duration/2, f.Workload.HoldFor.Max), f.Workload.LiveFor.Max)
 	}
 	if _, err := fmt.Sscanf(f.part, "%d/%d", &f.Part, &f.Parts); err != nil {
-		return fmt.Errorf("part: %q is not like 2/8", f.part)
+		return fmt.Errorf("%w: part: %q is not like 2/8", errUsage, f.part)
 	}
 	if f.startAt != "" {
 		if f.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
-			return fmt.Errorf("start-at: %q is not like 2027-01-04T12:00:00Z", f.startAt)
+			return fmt.Errorf("%w: start-at: %q is not like 2027-01-04T12:00:00Z", errUsage, f.startAt)
 		}
 	}
 	return nil

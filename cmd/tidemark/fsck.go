@@ -24,7 +24,7 @@ After a restore it first settles the catalog, which until then grants nothing.`,
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		if err := settle(ctx, cmd, r); err != nil {
+		if err := settleIfRestored(ctx, cmd, r); err != nil {
 			return err
 		}
 		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "PROBLEMS")
@@ -48,7 +48,7 @@ After a restore it first settles the catalog, which until then grants nothing.`,
 	root.AddCommand(cmd)
 }
 
-func settle(ctx context.Context, cmd *cobra.Command, r *remote) error {
+func settleIfRestored(ctx context.Context, cmd *cobra.Command, r *remote) error {
 	if _, err := countShards(ctx, r); err != nil {
 		return err
 	}

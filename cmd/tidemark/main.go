@@ -1,5 +1,6 @@
 // Command tidemark is the whole product: a node, a local cluster, the client
-// and the tools that measure and test them. Each command has a file here.
+// and the tools that measure and test them. A command has a file here,
+// which a few small subcommands share.
 package main
 
 import (

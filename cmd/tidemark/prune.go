@@ -113,7 +113,7 @@ func (p *pruning) plan() string {
 		plan += fmt.Sprintf("\n  %d older ones, which --dry-run lists, and:", unseen)
 	}
 	for _, s := range p.doomed[unseen:] {
-		plan += "\n  " + summary(s, p.names[s.Id])
+		plan += "\n  " + describeSnapshot(s, p.names[s.Id])
 	}
 	return plan
 }
@@ -142,7 +142,7 @@ func (p *pruning) carryOut(ctx context.Context, r *remote) error {
 }
 
 func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {
-	r.row(outcome + " " + summary(s, p.names[s.Id]))
+	r.row(outcome + " " + describeSnapshot(s, p.names[s.Id]))
 	return r.object(s, map[string]any{"outcome": outcome})
 }
 

@@ -13,8 +13,7 @@ import (
 
 func init() {
 	var path string
-	var jsonLogs bool
-	var insecure bool
+	var jsonLogs, insecure bool
 	cmd := &cobra.Command{
 		Use:     "serve --config FILE",
 		Short:   "Run one node of a cluster",

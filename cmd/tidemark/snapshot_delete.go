@@ -86,10 +86,10 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 		s.Size, s.Depth = s.Size+l.Spec.GetSize(), s.Depth+1
 	}
 	names, err := r.namesOf(ctx, s.Id)
-	return deletion{s.Id, names[s.Id]}, summary(s, names[s.Id]), err
+	return deletion{s.Id, names[s.Id]}, describeSnapshot(s, names[s.Id]), err
 }
 
-func summary(s *api.Snapshot, names []string) string {
+func describeSnapshot(s *api.Snapshot, names []string) string {
 	line := fmt.Sprintf("%s in %s: %d layers, %s, from %s %s", s.Id, s.Namespace, s.Depth, byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
 	if line = strings.TrimSpace(line); len(names) > 0 {
 		line += ", called " + strings.Join(names, " and ")

@@ -40,7 +40,7 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		}
 		squashed, err := squash(ctx, r, host, hold, onto)
 		if err = errors.Join(err, r.published(squashed), r.table.Flush()); err == nil && !keep {
-			if err = replace(ctx, r, hold.Snapshot(), squashed.Id); err != nil {
+			if err = replaceSnapshot(ctx, r, hold.Snapshot(), squashed.Id); err != nil {
 				err = fmt.Errorf("the new snapshot is published, but the old one may still be there: %w", err)
 			}
 		}
@@ -52,8 +52,8 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 	root.AddCommand(cmd)
 }
 
-// replace leaves alone a name that someone else has moved meanwhile.
-func replace(ctx context.Context, r *remote, old, squashed string) error {
+// replaceSnapshot leaves alone a name that someone else has moved meanwhile.
+func replaceSnapshot(ctx context.Context, r *remote, old, squashed string) error {
 	for name, err := range r.Names(ctx, "", old) {
 		if err == nil {
 			err = r.MoveName(ctx, name.Name, old, squashed)

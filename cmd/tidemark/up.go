@@ -35,7 +35,7 @@ starts it again.`,
 				if !cmd.Flags().Changed(name) && local.Exists(o.Dir) {
 					*value = 0 // as it was
 				} else if *value == 0 && name != "port" {
-					return fmt.Errorf("%s: use 1 or more", name)
+					return fmt.Errorf("%w: %s: use 1 or more", errUsage, name)
 				}
 			}
 			return runUp(cmd.Context(), o, cmd.OutOrStdout())

@@ -28,7 +28,7 @@ A template can have millions, so it stops at --limit, and says so.`,
 		}
 		switch d := tree.Relatives[0].Deletion; {
 		case d == nil:
-			r.keepers(tree)
+			r.printKeepers(tree)
 		case tree.Relatives[0].Layer.State == api.LayerState_LAYER_STATE_CONDEMNED:
 			r.row(fmt.Sprintf("%s is condemned, and waits for the store to delete it: %s.", d.Id, d.Why))
 		case d.UnixMs == 0:
@@ -42,7 +42,7 @@ A template can have millions, so it stops at --limit, and says so.`,
 	root.AddCommand(cmd)
 }
 
-func (r *remote) keepers(tree *api.ExplainLayerResponse) {
+func (r *remote) printKeepers(tree *api.ExplainLayerResponse) {
 	hosts := map[string]string{}
 	for _, h := range tree.Holders {
 		state, _ := holderState(h)
