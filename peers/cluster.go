@@ -55,13 +55,11 @@ func (o options) runCluster(ctx context.Context, system string) (summary, error)
 
 // runPlain serves the plain design from this process, on the same stores and
 // the same three PostgreSQL servers that the engine gets.
-func (o options) runPlain(ctx context.Context, cluster *local.Cluster) (_ summary, err error) {
+func (o options) runPlain(ctx context.Context, cluster *local.Cluster) (summary, error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // its heap is tiny, and would be collected all the time
-	buckets := make([]store.Bucket, o.stores)
-	for i, settings := range cluster.Buckets() {
-		if buckets[i], err = store.NewS3(settings); err != nil {
-			return summary{}, err
-		}
+	buckets, err := store.OpenAll(cluster.Buckets())
+	if err != nil {
+		return summary{}, err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

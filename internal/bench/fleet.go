@@ -22,13 +22,13 @@ import (
 
 // A fleet is this machine's worker processes, and the sum of their reports.
 type fleet struct {
-	o      Options
-	ctx    context.Context // ends when a worker fails
-	group  *errgroup.Group
-	cancel context.CancelFunc
-	orders []*gob.Encoder
-	pids   []int
-	epoch  time.Time
+	options Options
+	ctx     context.Context // ends when a worker fails
+	group   *errgroup.Group
+	cancel  context.CancelFunc
+	orders  []*gob.Encoder
+	pids    []int
+	epoch   time.Time
 
 	mu       sync.Mutex
 	timeline score.Timeline
@@ -38,7 +38,7 @@ type fleet struct {
 
 // startFleet returns once every worker has its holders and lasting holds.
 func startFleet(ctx context.Context, o Options, setup worker.Setup) (*fleet, error) {
-	f := &fleet{o: o, timeline: score.Timeline{}, through: make([]time.Duration, o.Workers)}
+	f := &fleet{options: o, timeline: score.Timeline{}, through: make([]time.Duration, o.Workers)}
 	ctx, f.cancel = context.WithCancel(ctx)
 	f.group, f.ctx = errgroup.WithContext(ctx)
 	ready := make(chan struct{}, o.Workers)
@@ -60,7 +60,7 @@ func startFleet(ctx context.Context, o Options, setup worker.Setup) (*fleet, err
 }
 
 func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err error) {
-	binary := f.o.Local.Binary
+	binary := f.options.Local.Binary
 	if binary == "" {
 		if binary, err = os.Executable(); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err err
 	}
 	cmd := exec.CommandContext(f.ctx, binary, "bench", "worker")
 	// A worker with a thread for every core would spend them looking for work.
-	threads := max(2, runtime.GOMAXPROCS(0)/f.o.Workers)
+	threads := max(2, runtime.GOMAXPROCS(0)/f.options.Workers)
 	cmd.Env = append([]string{"GOGC=200", "GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for this process to handle
@@ -108,7 +108,7 @@ func (f *fleet) listen(i int, out io.Reader, ready chan<- struct{}) {
 		f.timeline.Merge(r.Timeline)
 		f.through[i] = r.Through
 		for _, note := range r.Notes {
-			f.o.say("%s", note)
+			f.options.say("%s", note)
 			f.notes = append(f.notes, note)
 		}
 		f.mu.Unlock()
@@ -168,5 +168,5 @@ func (f *fleet) settle(second int) {
 func (f *fleet) judge(rate float64, s score.Span) score.Verdict {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.timeline.Judge(rate, s, f.o.Workload.Collector)
+	return f.timeline.Judge(rate, s, f.options.Workload.Collector)
 }

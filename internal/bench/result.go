@@ -89,8 +89,10 @@ type Setting struct {
 func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
 	w := t.Workload
 	return Setting{
-		f.Seed, f.RealLayers(), f.FillerLayers(), w.PinShare, w.Holders, w.Holds, w.Collector, w.TokenWindow.String(),
-		len(t.nodes), t.shards, len(t.stores), t.Workers, runtime.NumCPU(), int(setup.Seconds()),
+		Seed: f.Seed, RealLayers: f.RealLayers(), Filler: f.FillerLayers(),
+		PinShare: w.PinShare, Holders: w.Holders, Holds: w.Holds, Collector: w.Collector, TokenWindow: w.TokenWindow.String(),
+		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
+		Setup: int(setup.Seconds()),
 	}
 }
 

@@ -128,7 +128,10 @@ func (r *run) conclude(record *Record, steps []step) {
 		result.Search = &Search{}
 		for _, s := range steps {
 			v := r.fleet.judge(s.rate, s.span)
-			result.Steps = append(result.Steps, Step{v.Rate, v.Seconds, s.long, v.Held, v.NotHeld, v.References, v.PinP99, v.AddP99})
+			result.Steps = append(result.Steps, Step{
+				Rate: v.Rate, Seconds: v.Seconds, Long: s.long, Held: v.Held, NotHeld: v.NotHeld,
+				References: v.References, PinP99: v.PinP99, AddP99: v.AddP99,
+			})
 			if s.long && v.Held && s.rate > result.Capacity {
 				result.Capacity, headline = s.rate, s
 			}

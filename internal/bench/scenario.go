@@ -149,9 +149,6 @@ type grove struct {
 }
 
 func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
-	if chains < 1 {
-		return nil, errors.New("count: use 1 or more")
-	}
 	topology, err := t.client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return nil, err
@@ -160,7 +157,7 @@ func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
 		client: t.client, repository: ids.Repository(topology.Repository),
 		chains: make([][]forest.Layer, chains), snapshots: make([]ids.Snapshot, chains),
 	}
-	if g.buckets, err = worker.Buckets(t.stores); err != nil {
+	if g.buckets, err = store.OpenAll(t.stores); err != nil {
 		return nil, err
 	}
 	t.say("publishing %d chains of %d layers", chains, depth)

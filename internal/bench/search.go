@@ -11,6 +11,8 @@ import (
 const (
 	// The length of a short and of a long step, as parts of the search's time.
 	shortPart, longPart = 35, 7
+	// roughShare is how much of that time the short steps may take.
+	roughShare = 0.6
 	// overtime is how much longer a search may take if it has not closed in yet.
 	overtime = 1.4
 	// resolution is the ratio between the capacity and the next rate that failed.
@@ -53,7 +55,7 @@ func (b *bracket) next() float64 {
 // closes in with long ones. It learns the share of its time that is used up from spent.
 func findCapacity(rate float64, try func(rate float64, long bool) bool, spent func() float64) {
 	rough, doubted := bracket{stride: 2}, false
-	for ; !rough.within(resolution*resolution) && spent() < 0.6 && rate >= lowestRate; rate = rough.next() {
+	for ; !rough.within(resolution*resolution) && spent() < roughShare && rate >= lowestRate; rate = rough.next() {
 		held := try(rate, false)
 		if !held && !doubted {
 			// One stall can spoil a short step, and this one would halve the range.

@@ -95,8 +95,8 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 	return t.own.File(), nil
 }
 
-// close reports the processes that ended by themselves, since that explains
-// whatever else went wrong.
+// close names the processes that ended by themselves, since that explains
+// whatever else went wrong. They do not fail the run.
 func (t *target) close() error {
 	var errs []error
 	if t.client != nil {

@@ -172,11 +172,12 @@ type Point struct {
 func (l Timeline) Point(second int) Point {
 	t := l.Sum(Span{second, second + 1})
 	return Point{
-		second, t.Counts[Offered], t.Counts[References], t.Counts[Misses], t.Counts[Violations],
-		t.Times[Pin].Millis(0.5), t.Times[Pin].Millis(0.99), t.Times[Pin].Millis(1),
-		t.Times[Add].Millis(0.99), t.Times[Publish].Millis(0.99),
-		round(t.Times[Reclaim].Quantile(0.99).Seconds()), t.Times[Lateness].Millis(0.99),
-		t.slowestMillis(),
+		Second: second, Offered: t.Counts[Offered], References: t.Counts[References],
+		Misses: t.Counts[Misses], Violations: t.Counts[Violations],
+		PinP50: t.Times[Pin].Millis(0.5), PinP99: t.Times[Pin].Millis(0.99), PinMax: t.Times[Pin].Millis(1),
+		AddP99: t.Times[Add].Millis(0.99), PublishP99: t.Times[Publish].Millis(0.99),
+		ReclaimP99: round(t.Times[Reclaim].Quantile(0.99).Seconds()), LateP99: t.Times[Lateness].Millis(0.99),
+		PinMaxes: t.slowestMillis(),
 	}
 }
 

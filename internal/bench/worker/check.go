@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -11,8 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/bench/forest"
 	"github.com/tidemark/tidemark/internal/ids"
 )
-
-var le = binary.LittleEndian
 
 // CheckChain compares a pinned chain with the expected one, field by field.
 func CheckChain(got []*api.Layer, head string, want []forest.Layer) error {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/bench/forest"
 	"github.com/tidemark/tidemark/internal/bench/score"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -27,18 +26,6 @@ type object struct {
 	key    string
 	layer  forest.Layer
 	weight int64 // how many it stands for
-}
-
-// Buckets opens a repository's stores, to look at them directly.
-func Buckets(stores []config.Store) (buckets []store.Bucket, err error) {
-	for _, s := range stores {
-		bucket, err := store.NewS3(s)
-		if err != nil {
-			return nil, err
-		}
-		buckets = append(buckets, bucket)
-	}
-	return buckets, nil
 }
 
 // sample returns an object to watch, or nil for most of them.

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/bench/forest"
 	"github.com/tidemark/tidemark/internal/bench/score"
@@ -135,7 +133,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 }
 
 func (w *worker) connect() (err error) {
-	if w.buckets, err = Buckets(w.Stores); err != nil {
+	if w.buckets, err = store.OpenAll(w.Stores); err != nil {
 		return err
 	}
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
@@ -277,24 +275,4 @@ func (w *worker) tidy(ctx context.Context) error {
 		Each(ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) error {
 			return w.client.Fence(ctx, w.hosts[i].ID(), "the benchmark has ended")
 		}))
-}
-
-// patience is how long one piece of untimed work may take.
-const patience = 2 * time.Minute
-
-// Each does n pieces of untimed work, some at once, and stops at the first error.
-func Each(ctx context.Context, n, atOnce int, do func(ctx context.Context, i int) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for i := 0; i < n && groupCtx.Err() == nil; i++ {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, patience)
-			defer cancel()
-			return do(ctx, i)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -62,7 +63,7 @@ func FreshLayers(n int) []client.Source {
 		data := make([]byte, 1<<10+rand.IntN(15<<10+1))
 		for at := 0; at < len(data); at += 8 {
 			var word [8]byte
-			le.PutUint64(word[:], rand.Uint64())
+			binary.LittleEndian.PutUint64(word[:], rand.Uint64())
 			copy(data[at:], word[:])
 		}
 		sources[i] = client.Bytes(forest.RealKind, data)

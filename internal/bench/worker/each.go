@@ -1,0 +1,28 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// patience is how long one piece of untimed work may take.
+const patience = 2 * time.Minute
+
+// Each does n pieces of untimed work, some at once, and stops at the first error.
+func Each(ctx context.Context, n, atOnce int, do func(ctx context.Context, i int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := 0; i < n && groupCtx.Err() == nil; i++ {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(groupCtx, patience)
+			defer cancel()
+			return do(ctx, i)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
