@@ -71,7 +71,7 @@ func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store
 }
 
 func (b *bucket) RecordFounded(context.Context, ids.Shard) error {
-	if b.w.sleep(b.w.pause()); b.fails() {
+	if b.w.sleep(b.w.stall()); b.fails() {
 		return errStore
 	}
 	return nil
@@ -81,7 +81,7 @@ func (b *bucket) Verify(_ context.Context, layers []catalog.Layer) (verdicts cat
 	if len(layers) == 0 {
 		return nil, nil
 	}
-	b.w.sleep(b.w.pause())
+	b.w.sleep(b.w.stall())
 	verdicts = catalog.Verdicts{}
 	for _, l := range layers {
 		if b.fails() && b.w.chance(2/float64(len(layers))) {

@@ -206,7 +206,7 @@ func (w *world) saveOn(parent *layer) {
 
 func (w *world) endLater(r *ref) {
 	if w.chance(0.85) {
-		w.client(w.pause(), func() { w.try(w.end(r)) })
+		w.client(w.stall(), func() { w.try(w.end(r)) })
 	}
 }
 
@@ -286,7 +286,7 @@ func (w *world) fenceOne() {
 func (w *world) failover() {
 	c := w.anyShard()
 	old := c.leader()
-	w.elect(c, oneOf(w, w.hop, w.pause, w.delay)())
+	w.elect(c, oneOf(w, w.hop, w.stall, w.delay)())
 	old.replica.cutOff = w.chance(0.5)
 	w.logf("%s is deposed", old.name)
 	if w.chance(0.6) {

@@ -72,7 +72,7 @@ func (r *replica) learn(v version) {
 // read lets the world move on between two reads, unless they are a decision's.
 func (r *replica) read() {
 	if r.w.current != nil && r.w.chance(r.w.faults.ReadWaits) {
-		r.w.sleepLocked(r.w.pause())
+		r.w.sleepLocked(r.w.stall())
 	}
 	if r.seen.index < r.ledger.index && !r.cutOff && r.w.chance(0.3) {
 		r.learn(r.ledger.version)
@@ -130,7 +130,7 @@ func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		}
 		made = r.ledger.version
 	}
-	r.landed = max(r.landed, w.now+w.pause())
+	r.landed = max(r.landed, w.now+w.stall())
 	replied, timesOut := r.landed+w.hop(), w.chance(w.faults.CommitFails)
 	switch {
 	case !timesOut || w.chance(0.3):

@@ -112,10 +112,10 @@ func (w *world) upTo(most time.Duration) time.Duration {
 	return 1 + time.Duration(w.rand.Int64N(int64(most)))
 }
 
-// hop, pause and delay are the time of one step, with ever longer tails.
+// hop, stall and delay are the time of one step, with ever longer tails.
 func (w *world) hop() time.Duration { return w.upTo(maxHop) }
 
-func (w *world) pause() time.Duration {
+func (w *world) stall() time.Duration {
 	if w.chance(w.faults.Slow) {
 		return w.due(maxSlow)
 	}
@@ -126,7 +126,7 @@ func (w *world) delay() time.Duration {
 	if w.chance(w.faults.Late) {
 		return w.late()
 	}
-	return w.pause()
+	return w.stall()
 }
 
 func (w *world) late() time.Duration { return w.due(oneOf(w, maxSlow, w.mix.Span, maxLate)) }

@@ -30,7 +30,7 @@ type reply[R any] struct {
 func (m message[R]) send(w *world) (R, error) {
 	r := await(&w.scheduler, func(done func(reply[R])) {
 		if w.chance(w.faults.Lose) || w.chance(w.faults.Impatient) {
-			w.after(w.pause(), func() { done(reply[R]{err: errNoReply}) })
+			w.after(w.stall(), func() { done(reply[R]{err: errNoReply}) })
 			if w.chance(0.4) {
 				return
 			}

@@ -106,7 +106,7 @@ func (n *node) stop(why error) {
 		n.order.Abandon(arbiter.ErrEnded)
 	}
 	if n == n.cluster.leader() {
-		n.w.elect(n.cluster, n.w.pause())
+		n.w.elect(n.cluster, n.w.stall())
 	}
 }
 

@@ -108,7 +108,8 @@ func writeCounts(text *bytes.Buffer, v checker.Verdict) {
 
 // command returns the command line of a run with these options.
 func (o Options) command() string {
-	line := fmt.Sprintf("tidemark torture --seed %d --duration %v --rate %v --token-window %v", o.Seed, o.Duration, o.Rate, o.TokenWindow)
+	line := fmt.Sprintf("tidemark torture --seed %d --duration %v --rate %v --token-window %v --patience %v",
+		o.Seed, o.Duration, o.Rate, o.TokenWindow, o.Patience)
 	if o.Given != nil {
 		return line + " --cluster FILE"
 	}
@@ -122,6 +123,9 @@ func (o Options) command() string {
 	}
 	if o.Secure {
 		line += " --secure"
+	}
+	if o.RebuildKiB > 0 {
+		line += fmt.Sprint(" --rebuild-kib ", o.RebuildKiB)
 	}
 	if len(o.Kinds) > 0 {
 		line += " --faults " + strings.Join(o.Kinds, ",")

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -74,7 +75,7 @@ func Defaults() Options {
 	}
 }
 
-// A run is a cluster under load. With a given cluster, the last four are nil.
+// A run is a cluster under load. With a given cluster, it has only a record and users.
 type run struct {
 	Options
 	record   *history.Recorder
@@ -96,10 +97,7 @@ func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 		if r.Given == nil {
 			return r.injector.Run(ctx, r.Duration)
 		}
-		select {
-		case <-time.After(r.Duration):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, r.Duration)
 		return true, nil
 	})
 }

@@ -120,8 +120,8 @@ func TestGivenCluster(t *testing.T) {
 	requireClean(t, o, v, err)
 }
 
-// Pins and publishes arrive a real 90 seconds late,
-// some for the first time and some again, after half their chains were reclaimed.
+// Pins and publishes arrive a real 90 seconds late, some for the first time and
+// some again, after half their chains were reclaimed.
 func TestRetry90SecondsLate(t *testing.T) {
 	o := small(t)
 	o.TokenWindow = time.Hour
@@ -170,9 +170,9 @@ func TestRetry90SecondsLate(t *testing.T) {
 	}
 }
 
-// This has far fewer rows than a real catalog has. The
-// full mark alone must find the garbage. Its leader dies once while it marks and
-// once while it sweeps, and all the while the workload changes the graph.
+// The full mark alone must find the garbage, in far fewer rows than a real
+// catalog has. Its leader dies once while it marks and once while it sweeps, and
+// all the while the workload changes the graph.
 func TestFailoverDuringMarkAndSweep(t *testing.T) {
 	o := small(t)
 	o.FullMarkOnly = true
@@ -229,8 +229,8 @@ func failOver(ctx context.Context, r *run, state string, reached func(*api.GetCo
 	return err
 }
 
-// Half the replies to DELETEs are lost while a chain
-// of 60 is reclaimed from its tip, and readers hold and walk its lower parts.
+// Half the replies to DELETEs are lost while a chain of 60 is reclaimed from its
+// tip, and readers hold and walk its lower parts.
 func TestLostDeleteRepliesOnADeepChain(t *testing.T) {
 	v := stage(t, small(t), func(ctx context.Context, r *run, s *workload.Session) error {
 		snapshot, ok := s.Build(nil, workload.MaxDepth)

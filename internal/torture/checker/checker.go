@@ -190,7 +190,7 @@ func (c *checker) fail(rule Rule, format string, args ...any) {
 				v.About = append(v.About, string(arg))
 			}
 		case time.Duration:
-			args[i] = Clock(arg)
+			args[i] = seconds(arg)
 		}
 	}
 	v.Text = fmt.Sprintf(format, args...)
@@ -200,8 +200,8 @@ func (c *checker) fail(rule Rule, format string, args ...any) {
 // An id is an ID or a token in the text of a violation.
 type id string
 
-// Clock formats a time of the record.
-func Clock(t time.Duration) string {
+// seconds formats a time of the record.
+func seconds(t time.Duration) string {
 	if t == never {
 		return "the end"
 	}

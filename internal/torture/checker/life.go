@@ -121,13 +121,13 @@ func (l *life) describe(kind *kind) string {
 		if name := kind.stages[s]; name != "" && l.allowed[s] == never {
 			fmt.Fprintf(&text, "\n  nothing was sent that could make it %s", name)
 		} else if name != "" && l.allowed[s] > 0 {
-			fmt.Fprintf(&text, "\n  it may be %s from %s", name, Clock(l.allowed[s]))
+			fmt.Fprintf(&text, "\n  it may be %s from %s", name, seconds(l.allowed[s]))
 		}
 	}
 	slices.SortFunc(l.sightings, func(a, b sighting) int { return cmp.Compare(a.start, b.start) })
 	for _, s := range l.sightings {
 		names := slices.DeleteFunc(slices.Clone(kind.stages[s.low:s.high+1]), func(n string) bool { return n == "" })
-		fmt.Fprintf(&text, "\n  %s to %s: %s (%s) shows it %s", Clock(s.start), Clock(s.end), s.op, s.result, strings.Join(names, " or "))
+		fmt.Fprintf(&text, "\n  %s to %s: %s (%s) shows it %s", seconds(s.start), seconds(s.end), s.op, s.result, strings.Join(names, " or "))
 	}
 	return text.String()
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/clock"
 )
 
 // The cluster promises to keep a write as long as one disk that has it
@@ -52,7 +54,7 @@ func (f *fault) lockDisks() bool {
 		if f.disks.TryLock() {
 			return true
 		}
-		sleep(f.ctx, 100*time.Millisecond)
+		clock.Sleep(f.ctx, 100*time.Millisecond)
 	}
 	return false
 }

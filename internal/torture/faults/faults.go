@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/torture/history"
 	"github.com/tidemark/tidemark/internal/torture/proxy"
@@ -27,7 +28,7 @@ type kind struct {
 	name string
 	// cards is how many times it is in the deck that faults are drawn from.
 	cards int
-	make  func(*fault)
+	cause func(*fault)
 }
 
 // addShard is in the deck only if shards are to be added.
@@ -154,7 +155,7 @@ func (in *Injector) Run(ctx context.Context, duration time.Duration) (recovered 
 			f := &fault{Injector: in, Rand: rand.New(rand.NewPCG(random.Uint64(), 2)), ctx: storm, kind: hand[0]}
 			hand = hand[1:]
 			active.Go(f.run)
-			sleep(ctx, min(time.Duration(random.Float64()*2*float64(in.Gap)), time.Until(calm)))
+			clock.Sleep(ctx, min(time.Duration(random.Float64()*2*float64(in.Gap)), time.Until(calm)))
 		}
 		// Some faults end only when the cluster has repaired their damage.
 		limit := time.AfterFunc(longestFault+in.Patience, cancel)
@@ -214,7 +215,7 @@ type fault struct {
 }
 
 func (f *fault) run() {
-	f.kind.make(f)
+	f.kind.cause(f)
 	if len(f.story) > 0 {
 		f.record.Add(history.Event{Op: history.Fault, Start: f.start, Name: f.kind.name, Detail: strings.Join(f.story, "; ")})
 	}
@@ -246,16 +247,7 @@ func (f *fault) linger() {
 }
 
 func (f *fault) wait(least, most time.Duration) {
-	sleep(f.ctx, least+time.Duration(f.Int64N(int64(most-least))))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	clock.Sleep(f.ctx, least+time.Duration(f.Int64N(int64(most-least))))
 }
 
 func (f *fault) shuffled() []*process {

@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
 
-// A process is a node or the store, and what the test has done to it.
+// A process is a node, a store or a database, and what the test has done to it.
 type process struct {
 	*local.Process
 	// claimed says that a fault has the process to itself. Injector.mu guards it.
@@ -35,7 +36,7 @@ type process struct {
 // records each exit, until ctx ends.
 func (in *Injector) Supervise(ctx context.Context) {
 	for last := false; !last; {
-		last = !sleep(ctx, 200*time.Millisecond)
+		last = !clock.Sleep(ctx, 200*time.Millisecond)
 		for _, p := range slices.Concat(in.live(), in.stores, in.databases) {
 			in.check(p.supervise(in.record))
 		}
@@ -69,7 +70,7 @@ func (f *fault) claim(processes ...*process) bool {
 			p.claimed = p.claimed || free
 		}
 		f.mu.Unlock()
-		if free || !sleep(f.ctx, 100*time.Millisecond) {
+		if free || !clock.Sleep(f.ctx, 100*time.Millisecond) {
 			return free
 		}
 	}
@@ -252,7 +253,7 @@ func (in *Injector) setNodes(change func([]*process) []*process) {
 func (in *Injector) FailOver(ctx context.Context, name string) bool {
 	nodes := in.live()
 	n := nodes[slices.Index(names(nodes), name)]
-	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "fail-over", make: func(f *fault) {
+	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "fail-over", cause: func(f *fault) {
 		f.crash(n)
 		in.users.Probe(ctx)
 		f.restart(n)

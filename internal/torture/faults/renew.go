@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -14,7 +15,7 @@ import (
 // one at a time, and removes the two oldest. Storms may go on meanwhile. It is
 // for scripted tests, and fails if ctx ends first.
 func (in *Injector) Renew(ctx context.Context) (err error) {
-	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "renew", make: func(f *fault) {
+	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "renew", cause: func(f *fault) {
 		err = f.renew()
 	}}}
 	f.run()
@@ -89,7 +90,7 @@ func (f *fault) order(n *process, duty api.Duty) *api.SetNodeDutyResponse {
 
 func (f *fault) until(what string, happened func() bool) error {
 	for !happened() {
-		if !sleep(f.ctx, 100*time.Millisecond) {
+		if !clock.Sleep(f.ctx, 100*time.Millisecond) {
 			return fmt.Errorf("gave up waiting until %s\n%s", what, f.describe())
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/clock"
 )
 
 // A report is what a node says of its replicas, by shard.
@@ -72,7 +74,7 @@ func (in *Injector) unsettled(ctx context.Context) string {
 
 func (in *Injector) awaitSettled(ctx context.Context) bool {
 	for in.unsettled(ctx) != "" {
-		if !sleep(ctx, 200*time.Millisecond) {
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			return false
 		}
 	}

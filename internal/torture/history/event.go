@@ -166,7 +166,7 @@ func Extend(chain string, l Layer) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// IsCall reports whether the event is a call of the API.
+// IsCall reports whether the event is a call of the API. Only those have a capital letter.
 func (e *Event) IsCall() bool { return e.Op[0] < 'a' }
 
 // Answered reports whether the attempt learned its outcome.

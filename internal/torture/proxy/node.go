@@ -7,17 +7,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
-
-// fromHeader has the URL of the node that sent a request.
-const fromHeader = "Tidemark-From"
 
 // FrontNode puts a proxy before the node at an address, and returns its URL.
 func (n *Network) FrontNode(name, address string) (string, error) {
 	return n.serve(name, n.serverTLS, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.mu.Lock()
-		from, ok := n.names[r.Header.Get(fromHeader)]
+		from, ok := n.names[r.Header.Get(access.FromHeader)]
 		n.mu.Unlock()
 		if !ok {
 			from = Clients

@@ -18,6 +18,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/torture/history"
@@ -96,7 +97,7 @@ type way func(t *testing.T, n *Network, arrived *atomic.Int32) (call func(contex
 type nodeA struct{ url string }
 
 func (a nodeA) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set(fromHeader, a.url)
+	r.Header.Set(access.FromHeader, a.url)
 	return http.DefaultClient.Do(r)
 }
 

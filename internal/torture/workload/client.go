@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/torture/history"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
@@ -148,10 +149,7 @@ func (c *client) Attempt(ctx context.Context, request history.Event) Answer {
 // persist repeats an attempt until it reports that it is done, or ctx ends.
 func persist(ctx context.Context, attempt func() (done bool)) {
 	for wait := 20 * time.Millisecond; ctx.Err() == nil && !attempt(); wait = min(2*wait, time.Second) {
-		select {
-		case <-time.After(wait/2 + rand.N(wait)):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, wait/2+rand.N(wait))
 	}
 }
 

@@ -1,0 +1,34 @@
+package faults
+
+import (
+	"os"
+	"time"
+)
+
+// ClockFile returns the file that sets the clock of the node with this directory.
+func ClockFile(dir string) string { return dir + ".clock" }
+
+func setClock(n *process, offset time.Duration) error {
+	return os.WriteFile(ClockFile(n.Dir), []byte(offset.String()), 0o600)
+}
+
+// jumpClock sets one clock wrong, or all. Some stay wrong after the storm.
+func (f *fault) jumpClock() {
+	nodes := f.shuffled()
+	if f.IntN(4) > 0 {
+		nodes = nodes[:1]
+	}
+	offsets := []time.Duration{5 * time.Second, 2 * time.Minute, 3 * time.Hour, 10 * 365 * 24 * time.Hour}
+	for _, n := range nodes {
+		offset := offsets[f.IntN(len(offsets))] * time.Duration(1-2*f.IntN(2))
+		f.say("%s's clock is off by %v", n.Name, offset)
+		f.check(setClock(n, offset))
+	}
+	f.linger()
+	if f.IntN(4) > 0 {
+		f.say("set right")
+		for _, n := range nodes {
+			f.check(setClock(n, 0))
+		}
+	}
+}
