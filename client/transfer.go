@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -186,7 +187,28 @@ func (s *watchedSource) section(offset, length int64) io.Reader {
 	if length <= 32<<10 {
 		return section
 	}
-	return bufio.NewReaderSize(section, int(min(length, readSize)))
+	r := readers.Get().(*bufio.Reader)
+	r.Reset(section)
+	return &borrowed{r}
+}
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readSize) }}
+
+// A borrowed reader goes back to its pool at its end. Nobody else can tell when
+// that is safe, since a request's body may still be read after the reply.
+type borrowed struct{ from *bufio.Reader }
+
+func (b *borrowed) Read(p []byte) (int, error) {
+	if b.from == nil {
+		return 0, io.EOF
+	}
+	n, err := b.from.Read(p)
+	if err == io.EOF {
+		b.from.Reset(nil)
+		readers.Put(b.from)
+		b.from = nil
+	}
+	return n, err
 }
 
 func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {

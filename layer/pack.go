@@ -29,23 +29,22 @@ type filling struct {
 
 var zeroBlock [BlockSize]byte
 
-// A frame has room for a chunk that zstd makes longer.
-type frame [ChunkSize + BlockSize]byte
+// A roomy buffer fits a chunk that zstd makes longer, or one that is begun and the next read.
+type roomy [2 * ChunkSize]byte
 
-var frameBuffers = sync.Pool{New: func() any { return new(frame) }}
+var roomyBuffers = sync.Pool{New: func() any { return new(roomy) }}
 
 func (p *packer) run(share []extent, to *spool) (err error) {
-	read, data := chunkBuffers.Get().(*[ChunkSize]byte), chunkBuffers.Get().(*[ChunkSize]byte)
-	defer chunkBuffers.Put(read)
-	defer chunkBuffers.Put(data)
-	f := &filling{spool: to, data: data[:0]}
+	buf := roomyBuffers.Get().(*roomy)
+	defer roomyBuffers.Put(buf)
+	f := &filling{spool: to, data: buf[:0]}
 	for _, e := range share {
 		if e.at == zeros {
 			p.addZeros(e.start, e.end)
 			continue
 		}
 		for from := e.start; from < e.end; from += ChunkSize {
-			if err := p.addBlocks(f, read[:min(ChunkSize, e.end-from)], from); err != nil {
+			if err := p.addBlocks(f, from, min(ChunkSize, e.end-from)); err != nil {
 				return err
 			}
 		}
@@ -72,12 +71,14 @@ func (p *packer) addZeros(from, to int64) {
 	}
 }
 
-// addBlocks reads the blocks at offset into buf, and keeps those that it must.
-func (p *packer) addBlocks(f *filling, buf []byte, offset int64) error {
+// addBlocks reads some blocks, and keeps those that it must. It reads them to
+// the end of the chunk, so that none is moved unless one before it is dropped.
+func (p *packer) addBlocks(f *filling, offset, length int64) error {
+	buf, inFile := f.data[len(f.data):][:length], min(length, p.in.Size-offset)
 	if err := p.in.read(buf, offset); err != nil {
 		return err
 	}
-	old, err := p.base.sums(offset, min(int64(len(buf)), p.in.Size-offset))
+	old, err := p.base.sums(offset, inFile)
 	if err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func (p *packer) addBlocks(f *filling, buf []byte, offset int64) error {
 		}
 	}
 	if p.progress != nil {
-		p.progress(min(int64(len(buf)), p.in.Size-offset))
+		p.progress(inFile)
 	}
 	return nil
 }
@@ -111,12 +112,16 @@ func (p *packer) flush(f *filling) (err error) {
 	if len(f.data) == 0 {
 		return nil
 	}
-	buf := frameBuffers.Get().(*frame)
-	defer frameBuffers.Put(buf)
 	c := Chunk{Size: int64(len(f.data))}
 	c.sum = sumOf(f.sums[int64(len(f.sums))-c.sumsSize():])
 	s := segment{size: c.Size, in: p.in, blocks: f.blocks}
-	if packed := encoder().EncodeAll(f.data, buf[:0]); len(packed) < len(f.data)-len(f.data)/32 {
+	packed := f.data
+	if !isNoise(f.data) {
+		buf := roomyBuffers.Get().(*roomy)
+		defer roomyBuffers.Put(buf)
+		packed = encoder().EncodeAll(f.data, buf[:0])
+	}
+	if len(packed) < len(f.data)-len(f.data)/32 {
 		s, err = f.spool.add(packed)
 	} else {
 		s.crc = crc32.ChecksumIEEE(f.data)

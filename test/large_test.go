@@ -30,16 +30,21 @@ import (
 var (
 	throughputMiB    = flag.Int("mib", 2048, "the size of TestThroughput's file")
 	throughputRounds = flag.Int("rounds", 5, "how often TestThroughput repeats each copy")
+	throughputData   = flag.String("data", "noise,compressible,mixed", "what TestThroughput copies")
 )
 
-// largeFile writes noise, or blocks that compress to about a half.
-func (w *world) largeFile(mib int, compressible bool) string {
+// compressibleBytes is how much of each MiB compresses to about a half. The rest is noise.
+var compressibleBytes = map[string]int{"noise": 0, "mixed": 512 << 10, "compressible": 1 << 20}
+
+func (w *world) largeFile(mib int, data string) string {
+	compressible, known := compressibleBytes[data]
+	w.expect(known, "an unknown kind of data")
 	f, err := os.CreateTemp(w.TempDir(), "")
 	w.check(err)
 	random, buf := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
 	for range mib {
 		random.Read(buf)
-		for i := 0; compressible && i < len(buf); i += 256 {
+		for i := 0; i < compressible; i += 256 {
 			copy(buf[i+128:i+256], buf[i:])
 		}
 		_, err := f.Write(buf)
@@ -82,7 +87,7 @@ func TestSixGiB(t *testing.T) {
 		w.expect(peak < 512, "too much memory")
 		return out
 	}
-	path, dir := w.largeFile(6<<10, false), w.TempDir()
+	path, dir := w.largeFile(6<<10, "noise"), w.TempDir()
 	base := measured("push", "disk="+path)
 	w.expect(w.chain(base)[0].Spec.Size > 6<<30, "a smaller layer")
 
@@ -159,8 +164,8 @@ func TestThroughput(t *testing.T) {
 	s3, err := minio.New(strings.TrimPrefix(w.store.URL, "http://"),
 		&minio.Options{Creds: credentials.NewStaticV4(w.store.AccessKey, w.store.SecretKey, ""), Region: "us-east-1"})
 	w.check(err)
-	for _, compressible := range []bool{false, true} {
-		path, dir := w.largeFile(*throughputMiB, compressible), w.TempDir()
+	for data := range strings.SplitSeq(*throughputData, ",") {
+		path, dir := w.largeFile(*throughputMiB, data), w.TempDir()
 		restored, rates := filepath.Join(dir, "disk"), map[string][]float64{}
 		timed := func(name string, f func()) {
 			began := time.Now()
@@ -183,7 +188,7 @@ func TestThroughput(t *testing.T) {
 			w.waitUntilGone(chain...)
 		}
 		load, _ := os.ReadFile("/proc/loadavg")
-		fmt.Printf("%d MiB, compressible %t, load average %.5s; MiB/s as median (least to most)\n", *throughputMiB, compressible, load)
+		fmt.Printf("%d MiB, %s, load average %.5s; MiB/s as median (least to most)\n", *throughputMiB, data, load)
 		printRates(rates)
 		w.check(os.Remove(path))
 	}
@@ -197,6 +202,10 @@ func printRates(rates map[string][]float64) {
 			medians = append(medians, r[len(r)/2])
 			fmt.Printf("  %-4s %-11s %5.0f (%.0f to %.0f)\n", direction, way, r[len(r)/2], r[0], r[len(r)-1])
 		}
-		fmt.Printf("  %-4s tidemark has %.0f%% of the faster plain copy\n", direction, 100*medians[2]/max(medians[0], medians[1]))
+		fmt.Printf("  %-4s tidemark has %.0f%% of the faster plain copy; round by round:", direction, 100*medians[2]/max(medians[0], medians[1]))
+		for i, rate := range rates[direction+", tidemark"] {
+			fmt.Printf(" %.0f", 100*rate/max(rates[direction+", one request"][i], rates[direction+", parallel"][i]))
+		}
+		fmt.Println()
 	}
 }
