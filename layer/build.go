@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -39,7 +40,7 @@ type Input struct {
 // read, by many goroutines.
 func Build(ctx context.Context, newScratch func() (Scratch, error), progress func(n int64), inputs ...Input) (*Object, error) {
 	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int { return strings.Compare(a.Name, b.Name) })
-	o, scratch := &Object{}, &spools{create: newScratch}
+	o, crew := &Object{}, &crew{newScratch: newScratch}
 	var versions []*version
 	var sums []segment
 	for i := range inputs {
@@ -50,7 +51,7 @@ func Build(ctx context.Context, newScratch func() (Scratch, error), progress fun
 		if i > 0 && in.Name == inputs[i-1].Name {
 			return nil, fmt.Errorf("two files are named %s", in.Name)
 		}
-		packers, err := pack(ctx, in, scratch, progress)
+		packers, err := crew.pack(ctx, in, progress)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name, err)
 		}
@@ -90,36 +91,54 @@ func (in *Input) check() error {
 	return CheckName(in.Name)
 }
 
+// A crew is the workers of one Build.
+type crew struct {
+	newScratch func() (Scratch, error)
+	workers    []*worker
+}
+
+// hire adds workers until there are n.
+func (c *crew) hire(n int) error {
+	for len(c.workers) < n {
+		scratch, err := c.newScratch()
+		if err != nil {
+			return err
+		}
+		c.workers = append(c.workers, newWorker(scratch))
+	}
+	return nil
+}
+
 // pack has a file's shares packed in parallel, and returns the results in order.
-func pack(ctx context.Context, in *Input, scratch *spools, progress func(int64)) ([]*packer, error) {
-	var base *base
-	err := scratch.lend(func(s *spool) (err error) {
-		base, err = fetchBase(ctx, in.Base, s)
-		return err
-	})
+func (c *crew) pack(ctx context.Context, in *Input, progress func(int64)) ([]packer, error) {
+	shares := shares(in.Extents)
+	busy := max(1, min(cores(), len(shares)))
+	if err := c.hire(busy); err != nil {
+		return nil, err
+	}
+	base, err := fetchBase(ctx, in.Base, &c.workers[0].spool)
 	if err != nil {
 		return nil, err
 	}
-	var packers []*packer
-	var group errgroup.Group
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	group.SetLimit(workers())
-	for _, share := range shares(in.Extents) {
-		if ctx.Err() != nil {
-			break
-		}
-		p := &packer{in: in, base: base, progress: progress}
-		packers = append(packers, p)
+	packers := make([]packer, len(shares))
+	var taken atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, w := range c.workers[:busy] {
 		group.Go(func() error {
-			if err := scratch.lend(func(s *spool) error { return p.run(share, s) }); err != nil {
-				cancel(err)
+			for ctx.Err() == nil {
+				i := int(taken.Add(1)) - 1
+				if i >= len(shares) {
+					return nil
+				}
+				packers[i] = packer{in: in, base: base, progress: progress}
+				if err := packers[i].run(shares[i], w); err != nil {
+					return err
+				}
 			}
-			return nil
+			return context.Cause(ctx)
 		})
 	}
-	_ = group.Wait() // the first failure is the context's cause
-	return packers, context.Cause(ctx)
+	return packers, group.Wait()
 }
 
 // shareSize is how much one packer reads. No chunk spans two shares.

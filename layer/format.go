@@ -83,18 +83,18 @@ func CheckName(name string) error {
 // roundUp returns the first block boundary at or after offset.
 func roundUp(offset int64) int64 { return (offset + BlockSize - 1) &^ (BlockSize - 1) }
 
-// workers bounds the memory that goes with each busy core.
-func workers() int { return min(runtime.GOMAXPROCS(0), 32) }
+// cores bounds the memory that goes with each busy core.
+func cores() int { return min(runtime.GOMAXPROCS(0), 32) }
 
 // The options are constant and valid, so neither constructor can fail.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(ChunkSize), zstd.WithEncoderConcurrency(workers()))
+			zstd.WithWindowSize(ChunkSize), zstd.WithEncoderConcurrency(cores()))
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ChunkSize), zstd.WithDecoderConcurrency(workers()))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ChunkSize), zstd.WithDecoderConcurrency(cores()))
 		return d
 	})
 )

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/crc32"
 	"io"
-	"sync"
 )
 
 // A packer turns one share of a file into extents and chunks.
@@ -19,40 +18,44 @@ type packer struct {
 	sumsSegment segment
 }
 
-// A filling is the chunk that a packer has begun.
-type filling struct {
-	spool  *spool // that it goes to
-	data   []byte
+// A worker is what the packers of one goroutine use in turn, so that they make no garbage.
+type worker struct {
+	// The kernel takes the writes to one file one at a time, and slower than all cores compress.
+	spool
+
+	data   []byte   // the chunk that is begun, with room for the next read behind it
 	blocks []extent // where data is in the file
 	sums   []byte   // of all the share's blocks so far
+	packed []byte   // room for the chunk once it is compressed
+}
+
+func newWorker(scratch Scratch) *worker {
+	return &worker{
+		spool: spool{Scratch: scratch},
+		data:  make([]byte, 0, 2*ChunkSize),
+		sums:  make([]byte, 0, shareSize/BlockSize*sumSize),
+	}
 }
 
 var zeroBlock [BlockSize]byte
 
-// A roomy buffer fits a chunk that zstd makes longer, or one that is begun and the next read.
-type roomy [2 * ChunkSize]byte
-
-var roomyBuffers = sync.Pool{New: func() any { return new(roomy) }}
-
-func (p *packer) run(share []extent, to *spool) (err error) {
-	buf := roomyBuffers.Get().(*roomy)
-	defer roomyBuffers.Put(buf)
-	f := &filling{spool: to, data: buf[:0]}
+func (p *packer) run(share []extent, w *worker) (err error) {
+	w.sums = w.sums[:0]
 	for _, e := range share {
 		if e.at == zeros {
 			p.addZeros(e.start, e.end)
 			continue
 		}
 		for from := e.start; from < e.end; from += ChunkSize {
-			if err := p.addBlocks(f, from, min(ChunkSize, e.end-from)); err != nil {
+			if err := p.addBlocks(w, from, min(ChunkSize, e.end-from)); err != nil {
 				return err
 			}
 		}
 	}
-	if err := p.flush(f); err != nil {
+	if err := p.flush(w); err != nil {
 		return err
 	}
-	p.sumsSegment, err = to.add(f.sums)
+	p.sumsSegment, err = w.add(w.sums)
 	return err
 }
 
@@ -73,8 +76,8 @@ func (p *packer) addZeros(from, to int64) {
 
 // addBlocks reads some blocks, and keeps those that it must. It reads them to
 // the end of the chunk, so that none is moved unless one before it is dropped.
-func (p *packer) addBlocks(f *filling, offset, length int64) error {
-	buf, inFile := f.data[len(f.data):][:length], min(length, p.in.Size-offset)
+func (p *packer) addBlocks(w *worker, offset, length int64) error {
+	buf, inFile := w.data[len(w.data):][:length], min(length, p.in.Size-offset)
 	if err := p.in.read(buf, offset); err != nil {
 		return err
 	}
@@ -93,10 +96,10 @@ func (p *packer) addBlocks(f *filling, offset, length int64) error {
 			continue
 		}
 		e := extent{start: at, end: at + BlockSize}
-		p.extents, f.blocks = appendExtent(p.extents, e), appendExtent(f.blocks, e)
-		f.data, f.sums = append(f.data, block...), append(f.sums, s[:]...)
-		if len(f.data) == ChunkSize {
-			if err := p.flush(f); err != nil {
+		p.extents, w.blocks = appendExtent(p.extents, e), appendExtent(w.blocks, e)
+		w.data, w.sums = append(w.data, block...), append(w.sums, s[:]...)
+		if len(w.data) == ChunkSize {
+			if err := p.flush(w); err != nil {
 				return err
 			}
 		}
@@ -108,28 +111,31 @@ func (p *packer) addBlocks(f *filling, offset, length int64) error {
 }
 
 // flush ends a chunk. One that hardly shrinks is stored as it is, and needs no scratch space.
-func (p *packer) flush(f *filling) (err error) {
-	if len(f.data) == 0 {
+func (p *packer) flush(w *worker) (err error) {
+	if len(w.data) == 0 {
 		return nil
 	}
-	c := Chunk{Size: int64(len(f.data))}
-	c.sum = sumOf(f.sums[int64(len(f.sums))-c.sumsSize():])
-	s := segment{size: c.Size, in: p.in, blocks: f.blocks}
-	packed := f.data
-	if !isNoise(f.data) {
-		buf := roomyBuffers.Get().(*roomy)
-		defer roomyBuffers.Put(buf)
-		packed = encoder().EncodeAll(f.data, buf[:0])
-	}
-	if len(packed) < len(f.data)-len(f.data)/32 {
-		s, err = f.spool.add(packed)
+	c := Chunk{Size: int64(len(w.data))}
+	c.sum = sumOf(w.sums[int64(len(w.sums))-c.sumsSize():])
+	s := segment{size: c.Size, in: p.in, blocks: w.blocks}
+	if w.compress() {
+		s, err = w.add(w.packed)
 	} else {
-		s.crc = crc32.ChecksumIEEE(f.data)
+		s.crc = crc32.ChecksumIEEE(w.data)
 	}
 	c.Stored = s.size
 	p.chunks, p.segments = append(p.chunks, c), append(p.segments, s)
-	f.data, f.blocks = f.data[:0], nil
+	w.data, w.blocks = w.data[:0], nil
 	return err
+}
+
+// compress reports whether the chunk is now in packed, and is shorter by enough.
+func (w *worker) compress() bool {
+	if isNoise(w.data) {
+		return false
+	}
+	w.packed = encoder().EncodeAll(w.data, w.packed[:0])
+	return len(w.packed) < len(w.data)-len(w.data)/32
 }
 
 // read fills p with whole blocks. The file's last block is padded with zeros.
