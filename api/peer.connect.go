@@ -46,6 +46,9 @@ const (
 	PeerServiceReleaseLinkProcedure = "/tidemark.v1.PeerService/ReleaseLink"
 	// PeerServiceCountShardsProcedure is the fully-qualified name of the PeerService's CountShards RPC.
 	PeerServiceCountShardsProcedure = "/tidemark.v1.PeerService/CountShards"
+	// PeerServiceCompareLoadsProcedure is the fully-qualified name of the PeerService's CompareLoads
+	// RPC.
+	PeerServiceCompareLoadsProcedure = "/tidemark.v1.PeerService/CompareLoads"
 	// PeerServiceJoinShardProcedure is the fully-qualified name of the PeerService's JoinShard RPC.
 	PeerServiceJoinShardProcedure = "/tidemark.v1.PeerService/JoinShard"
 	// PeerServiceRefuseHolderProcedure is the fully-qualified name of the PeerService's RefuseHolder
@@ -88,6 +91,7 @@ type PeerServiceClient interface {
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
+	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
@@ -142,6 +146,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceCountShardsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("CountShards")),
+			connect.WithClientOptions(opts...),
+		),
+		compareLoads: connect.NewClient[ShardLoad, CompareLoadsResponse](
+			httpClient,
+			baseURL+PeerServiceCompareLoadsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CompareLoads")),
 			connect.WithClientOptions(opts...),
 		),
 		joinShard: connect.NewClient[JoinShardRequest, JoinShardResponse](
@@ -232,6 +242,7 @@ type peerServiceClient struct {
 	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink        *connect.Client[ReleaseRequest, ReleaseResponse]
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
+	compareLoads       *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
@@ -286,6 +297,15 @@ func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseRequest
 // CountShards calls tidemark.v1.PeerService.CountShards.
 func (c *peerServiceClient) CountShards(ctx context.Context, req *CountShardsRequest) (*CountShardsResponse, error) {
 	response, err := c.countShards.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CompareLoads calls tidemark.v1.PeerService.CompareLoads.
+func (c *peerServiceClient) CompareLoads(ctx context.Context, req *ShardLoad) (*CompareLoadsResponse, error) {
+	response, err := c.compareLoads.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -416,6 +436,7 @@ type PeerServiceHandler interface {
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
+	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
@@ -466,6 +487,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceCountShardsProcedure,
 		svc.CountShards,
 		connect.WithSchema(peerServiceMethods.ByName("CountShards")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceCompareLoadsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCompareLoadsProcedure,
+		svc.CompareLoads,
+		connect.WithSchema(peerServiceMethods.ByName("CompareLoads")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceJoinShardHandler := connect.NewUnaryHandlerSimple(
@@ -558,6 +585,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceReleaseLinkHandler.ServeHTTP(w, r)
 		case PeerServiceCountShardsProcedure:
 			peerServiceCountShardsHandler.ServeHTTP(w, r)
+		case PeerServiceCompareLoadsProcedure:
+			peerServiceCompareLoadsHandler.ServeHTTP(w, r)
 		case PeerServiceJoinShardProcedure:
 			peerServiceJoinShardHandler.ServeHTTP(w, r)
 		case PeerServiceRefuseHolderProcedure:
@@ -611,6 +640,10 @@ func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseRequ
 
 func (UnimplementedPeerServiceHandler) CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CountShards is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CompareLoads is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error) {

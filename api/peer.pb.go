@@ -306,6 +306,119 @@ func (x *CountShardsResponse) GetShards() uint32 {
 	return 0
 }
 
+// A shard tells shard 0 how it is doing, and hears of all that have lately done the same.
+type ShardLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Layers        int64                  `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
+	Backlog       float64                `protobuf:"fixed64,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardLoad) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetLayers() int64 {
+	if x != nil {
+		return x.Layers
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBacklog() float64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+type CompareLoadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Loads         []*ShardLoad           `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareLoadsResponse) Reset() {
+	*x = CompareLoadsResponse{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareLoadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareLoadsResponse) ProtoMessage() {}
+
+func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
+func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CompareLoadsResponse) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *CompareLoadsResponse) GetLoads() []*ShardLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
 // Puts the shard on shard 0's list, and returns a page of the fences that it must copy.
 type JoinShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -317,7 +430,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +442,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +455,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -371,7 +484,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +496,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +509,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -437,7 +550,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +562,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +575,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -487,7 +600,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +612,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +625,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -525,7 +638,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +650,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +663,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -570,7 +683,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +695,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +708,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -623,7 +736,7 @@ type SettleShardRequest struct {
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +748,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +761,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -677,7 +790,7 @@ type SettleShardResponse struct {
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +802,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +815,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -742,7 +855,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +867,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +880,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -781,7 +894,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +906,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +919,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -832,7 +945,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +957,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +970,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -879,7 +992,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1004,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1017,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -945,7 +1058,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1070,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1083,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -996,7 +1109,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1121,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1134,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1041,7 +1154,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1166,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1179,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1093,7 +1206,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1218,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1231,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1146,7 +1259,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1271,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1284,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1199,7 +1312,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1324,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1337,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1249,7 +1362,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1374,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1387,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1288,7 +1401,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1413,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1426,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1340,7 +1453,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1465,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1478,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1401,7 +1514,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\rR\x06shards\"K\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"S\n" +
+	"\tShardLoad\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06layers\x18\x02 \x01(\x03R\x06layers\x12\x18\n" +
+	"\abacklog\x18\x03 \x01(\x01R\abacklog\"\\\n" +
+	"\x14CompareLoadsResponse\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
+	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\x83\x01\n" +
@@ -1466,14 +1586,15 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xab\v\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xf6\v\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12H\n" +
 	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
-	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12J\n" +
+	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
+	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
 	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12P\n" +
@@ -1500,7 +1621,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
@@ -1508,95 +1629,100 @@ var file_peer_proto_goTypes = []any{
 	(*PinForLinkRequest)(nil),         // 3: tidemark.v1.PinForLinkRequest
 	(*CountShardsRequest)(nil),        // 4: tidemark.v1.CountShardsRequest
 	(*CountShardsResponse)(nil),       // 5: tidemark.v1.CountShardsResponse
-	(*JoinShardRequest)(nil),          // 6: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 7: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 8: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 9: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 10: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 11: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 12: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 13: tidemark.v1.SettleShardResponse
-	(*DescribeNodeRequest)(nil),       // 14: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 15: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 16: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 17: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 18: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 19: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 20: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 21: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 22: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 23: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 24: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 25: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 26: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 27: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 28: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 29: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 30: tidemark.v1.Relative
-	(*Hold)(nil),                      // 31: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 32: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 33: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 34: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 35: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 36: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 37: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 38: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 39: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 40: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 41: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 42: tidemark.v1.ListSnapshotsResponse
+	(*ShardLoad)(nil),                 // 6: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 7: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 8: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 9: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 10: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 11: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 12: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 13: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 14: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 15: tidemark.v1.SettleShardResponse
+	(*DescribeNodeRequest)(nil),       // 16: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 17: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 18: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 19: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 20: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 21: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 22: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 23: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 24: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 25: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 26: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 27: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 28: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 29: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 30: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 31: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 32: tidemark.v1.Relative
+	(*Hold)(nil),                      // 33: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 34: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 35: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 36: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 37: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 38: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 39: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 40: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 41: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 42: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 43: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 44: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	28, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	29, // 1: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	17, // 2: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	30, // 3: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	31, // 4: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	27, // 5: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	32, // 6: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	33, // 7: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	34, // 8: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 9: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	1,  // 10: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	3,  // 11: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	35, // 12: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 13: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	6,  // 14: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	8,  // 15: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	10, // 16: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	12, // 17: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	14, // 18: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	15, // 19: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	18, // 20: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	20, // 21: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	22, // 22: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	23, // 23: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	23, // 24: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	25, // 25: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	26, // 26: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	36, // 27: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 28: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	37, // 29: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	38, // 30: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 31: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 32: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	9,  // 33: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	11, // 34: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	13, // 35: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	39, // 36: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	16, // 37: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	19, // 38: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	21, // 39: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	40, // 40: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	24, // 41: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	24, // 42: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	41, // 43: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	42, // 44: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	27, // [27:45] is the sub-list for method output_type
-	9,  // [9:27] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	30, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	6,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	31, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	19, // 3: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	32, // 4: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	33, // 5: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	29, // 6: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	34, // 7: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	35, // 8: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	36, // 9: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 10: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	1,  // 11: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	3,  // 12: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	37, // 13: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	4,  // 14: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	6,  // 15: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	8,  // 16: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	10, // 17: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	12, // 18: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	14, // 19: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	16, // 20: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	17, // 21: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	20, // 22: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	22, // 23: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	24, // 24: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	25, // 25: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	25, // 26: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	27, // 27: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	28, // 28: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	38, // 29: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 30: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	39, // 31: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	40, // 32: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 33: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 34: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	9,  // 35: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	11, // 36: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	13, // 37: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	15, // 38: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	41, // 39: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	18, // 40: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	21, // 41: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	23, // 42: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	42, // 43: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	26, // 44: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	26, // 45: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	43, // 46: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	44, // 47: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	29, // [29:48] is the sub-list for method output_type
+	10, // [10:29] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1607,14 +1733,14 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
-	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ type Order struct {
 	state, saved catalog.State
 	open         *Group
 	failed       error
+	backlog      backlog
 }
 
 // A Group is the decisions that one commit carries.
@@ -72,11 +73,12 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		answer(o.failed)
 		return
 	}
-	before := o.state
+	before, uptime := o.state, o.uptime()
 	tx := catalog.NewTx(&o.rows, &o.state, catalog.Env{
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
-		Uptime:       (o.settings.Clock.Monotonic() - o.began).Milliseconds(),
+		Uptime:       uptime.Milliseconds(),
+		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
 	})
@@ -88,7 +90,10 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	}
 	o.open.keys = o.rows.keep(o.open.keys)
 	o.open.answers = append(o.open.answers, answer)
+	o.backlog.add(1, uptime)
 }
+
+func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o.began }
 
 // Open returns how many decisions and writes are waiting for Cut.
 func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), len(o.open.keys) }
@@ -118,6 +123,7 @@ func (o *Order) Settle(g *Group, err error) {
 	}
 	if o.failed == nil {
 		o.rows.forget(g.keys, g.seq)
+		o.backlog.add(-len(g.answers), o.uptime())
 	}
 	g.answer(o.failed)
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -11,29 +10,6 @@ import (
 // linkHolder owns the holds of other shards' links. No host gets its number,
 // so no public call or fence can touch them (I10).
 const linkHolder = 0
-
-// popular is how many children make a parent share the next ones out.
-const popular = 8
-
-// place chooses the shard for a new root, or for a new child. The choice is
-// recorded under the token, so it need not be repeatable.
-func (tx *Tx) place(token ids.Token, parent Layer) ids.Shard {
-	if tx.State.Shards < 2 {
-		return tx.shard
-	}
-	if parent.ID.Serial != 0 && (parent.State != Sealed || !tx.isPopular(parent.ID.Serial)) {
-		return tx.shard
-	}
-	return ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
-}
-
-func (tx *Tx) isPopular(parent uint64) bool {
-	known := slot(tx.State.memo.popular[:], parent)
-	if *known != parent && tx.count(in(tableKeeper).serial(parent).tag(byChild), popular) == popular {
-		*known = parent
-	}
-	return *known == parent
-}
 
 // A LinkPin is the pin that a link makes on its parent's shard.
 type LinkPin struct {

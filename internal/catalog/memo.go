@@ -3,13 +3,15 @@ package catalog
 import "github.com/tidemark/tidemark/internal/ids"
 
 // A memo is what one arbiter remembers in order to spare its decisions some
-// reads. Each of its tables is indexed by a number, modulo its size. None can
+// reads. Each of its arrays is indexed by a number, modulo its size. None can
 // do harm by forgetting, or by keeping what an undone decision put in it.
 type memo struct {
 	// admitted has holders that were issued and not fenced.
 	admitted [1 << 15]ids.Holder
 	// popular has parents that were seen to have many children.
 	popular [1 << 10]uint64
+	// loads has what each shard last said of itself.
+	loads map[ids.Shard]heardLoad
 	// deletedAt has the next serial at the last deletion of a snapshot, and
 	// began has it at the start of the epoch.
 	deletedAt [1 << 15]uint64

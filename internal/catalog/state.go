@@ -44,7 +44,7 @@ type Pass struct {
 	LastMillis int64 // how long the last one took
 }
 
-// Counts are for people and metrics. No decision reads them.
+// Counts are for people, metrics and place. No promise rests on them.
 type Counts struct {
 	Layers, Bytes               int64 // not yet deleted
 	DeletedLayers, DeletedBytes int64
@@ -92,7 +92,7 @@ func Load(rows engine.Reader, now int64) (State, error) {
 	// commits, which takes the counter back (I4).
 	const serialsPerMilli, latestMilli = 4096, 1 << 48
 	s.nextSerial = max(s.nextSerial, 1, uint64(s.Restore.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
-	s.pace, s.memo = pace{firstHorizon: s.Horizon}, &memo{began: s.nextSerial}
+	s.pace, s.memo = pace{firstHorizon: s.Horizon}, &memo{began: s.nextSerial, loads: map[ids.Shard]heardLoad{}}
 	return s, nil
 }
 

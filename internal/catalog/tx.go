@@ -20,6 +20,8 @@ type Env struct {
 	Uptime int64 // monotonic, since the arbiter took its epoch
 	Window int64 // the token window
 
+	Backlog float64 // how many decisions have lately been waiting for a commit
+
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
 }
 

@@ -134,6 +134,10 @@ func (c calls) CountShards(ctx context.Context, req *api.CountShardsRequest) (*a
 	return via((*Local).CountShards, (*peer).CountShards).on(ctx, c, 0, req)
 }
 
+func (c calls) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+	return via((*Local).CompareLoads, (*peer).CompareLoads).on(ctx, c, 0, req)
+}
+
 func (c calls) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
 	return via((*Local).JoinShard, (*peer).JoinShard).on(ctx, c, 0, req)
 }

@@ -106,7 +106,7 @@ func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) 
 }
 
 // Chores returns the work that finishes fences, whoever started them, and
-// that keeps up with the list of shards. It does batch things in a step.
+// that keeps up with the other shards. It does batch things in a step.
 func (s *Shard) Chores(batch int) []chore.Chore {
 	drain := chore.Chore{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
 		if view := s.Arbiter.Committed(); !view.Draining() {
@@ -114,10 +114,11 @@ func (s *Shard) Chores(batch int) []chore.Chore {
 		}
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
+	compare := chore.Chore{Name: "compare loads", Step: s.compareLoads}
 	if s.ID != 0 {
-		return []chore.Chore{drain, {Name: "count shards", Step: s.learnShards}}
+		return []chore.Chore{drain, compare}
 	}
-	return []chore.Chore{drain, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets}}
+	return []chore.Chore{drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets}}
 }
 
 func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {

@@ -3,10 +3,8 @@ package shard
 import (
 	"context"
 	"crypto/rand"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -64,13 +62,4 @@ func (s *Shard) CountShards(ctx context.Context, _ *api.CountShardsRequest) (*ap
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
 		return &api.CountShardsResponse{Shards: uint32(tx.State.Shards)}, nil
 	})
-}
-
-// learnShards lets this shard forward to those that joined after it.
-func (s *Shard) learnShards(ctx context.Context) (time.Duration, error) {
-	count, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{})
-	if err == nil {
-		err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.LearnShards(int(count.Shards)) })
-	}
-	return 5 * time.Second, err
 }

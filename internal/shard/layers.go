@@ -20,6 +20,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
+	if add.Parent.Serial != 0 {
+		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
+	}
 	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err

@@ -170,6 +170,10 @@ func (p peers) CountShards(_ context.Context, req *api.CountShardsRequest) (*api
 	return relay(p, 0, (*shard.Shard).CountShards, req, saying("CountShards"))
 }
 
+func (p peers) CompareLoads(_ context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+	return relay(p, 0, (*shard.Shard).CompareLoads, req, saying("CompareLoads"))
+}
+
 func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
 	reply, err := relay(p, 0, (*shard.Shard).JoinShard, req, saying("JoinShard %d", req.Shard))
 	p.n.w.reachIf(len(reply.GetFenced()) > 0, fencesCopied)

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// CompareLoads notes one shard's load, and returns all. It runs on shard 0.
+func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
+		tx.HearLoad(parseLoad(req))
+		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
+		for _, l := range tx.Loads() {
+			reply.Loads = append(reply.Loads, loadMessage(l))
+		}
+		return reply, nil
+	})
+}
+
+// compareLoads tells this shard where it may forward to: which shards have
+// joined after it, and how each is doing.
+func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
+	const rest = time.Second
+	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (catalog.ShardLoad, error) {
+		return tx.OwnLoad(), nil
+	})
+	if err != nil {
+		return rest, err
+	}
+	all, err := s.Peers.CompareLoads(ctx, loadMessage(own))
+	if err != nil || s.ID == 0 { // hearing them again would keep old loads fresh for ever
+		return rest, err
+	}
+	return rest, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+		tx.LearnShards(int(all.Shards))
+		for _, l := range all.Loads {
+			tx.HearLoad(parseLoad(l))
+		}
+	})
+}
+
+func parseLoad(l *api.ShardLoad) catalog.ShardLoad {
+	return catalog.ShardLoad{Shard: ids.Shard(l.Shard), Layers: l.Layers, Backlog: l.Backlog}
+}
+
+func loadMessage(l catalog.ShardLoad) *api.ShardLoad {
+	return &api.ShardLoad{Shard: uint32(l.Shard), Layers: l.Layers, Backlog: l.Backlog}
+}
