@@ -99,3 +99,27 @@ too. The other is that a leader which a whole majority has forgotten stays forgo
 
 Its first version cried wolf, by asking of an entry committed only through a later one that every leader
 of a higher term have it. That is figure 8 of the Raft paper.
+
+## A new replica needs no change of leader
+
+Replacing a dead machine changed the leader of six shards at once, at peak ([rebuilds.md](rebuilds.md)). A replica that has never run
+has nothing to forget. But it cannot know that: with a wiped or old disk its second run looks just like its first.
+
+| Who says that it is new | In the model (`gateNew3`) |
+|---|---|
+| The replica, because its disk is empty | Two leaders in one term (`emptyMeansNew`). |
+| The leader that added it, once, from memory | Two leaders (`welcomeWithoutCommit`). That leader may be long deposed, and the replica promoted since. |
+| Any leader, once, after a commit | That leader may hold an acknowledgement from an earlier run (`anyLeaderWelcomes`), and Dragonboat would panic. |
+| A leader that has had no acknowledgement from it | Not modelled. One from an earlier run may still be on its way. |
+| **The leader that added it, once, after a commit** | Holds. Built. |
+
+The argument is short. The ID did not exist before this leader's term T. A muster, or a vouching with a change of leader, gives it a term above T.
+So only a welcome lets it speak in T, and there is one. And the commit, made after it stopped, shows that no later term had a leader. If the
+answer is lost, or the leader changes first, it takes the old way in. The welcome rides on the first vouching call, so older nodes just ignore it.
+
+My first shapes, one to two voters and three to four, passed the first two variants too. Two majorities of two or of four
+share two replicas, so one that forgets does no harm. It takes two to three. `TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader` fails if the leader never
+welcomes, and if it does so twice.
+
+A restarted replica still changes its shard's leader. The model shows no need for that but Dragonboat's, so it might be spared when its log
+has all that the leader remembers. Not tried.

@@ -24,11 +24,15 @@ type gate struct {
 	committed entries // those, and all before them
 	changes   entries // those that change the member list
 	informed  entries // those written by a leader that knew the new list
+
+	welcomed uint8 // these campaigns have let the newcomer in
+	followed uint8 // it has acknowledged something to these, in any of its runs
 }
 
 const (
 	twoLeaders = "two leaders in one term"
 	lostWrite  = "a leader lacks a committed write"
+	remembered = "a leader remembers what a running replica has forgotten"
 )
 
 // Campaign k writes bits 2k and 2k+1.
@@ -65,6 +69,8 @@ type shape struct {
 	writers int
 	// change is +1 if the odd replica may be promoted, and -1 if it may be removed.
 	change int
+	// newcomer has the odd replica begin at the gate, just added by the first leader.
+	newcomer bool
 	// leap is how many terms a candidate may advance, for its failed elections.
 	leap uint8
 	// oneByOne lets anything happen between the answers to a muster.
@@ -78,6 +84,9 @@ var shapes = map[string]shape{
 	"gate1to2":       {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
 	"gate3to4":       {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
 	"gate4to3":       {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"gateNew3":       {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
+	"gateNew4":       {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"largeNew4":      {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
 	"large3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
 	"large3slow":     {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
 	"large5":         {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
@@ -95,6 +104,9 @@ func (sh shape) start() gate {
 		s.replicas[i] = replica{term: 1, log: 1}
 	}
 	s.replicas[0].runs, s.replicas[sh.replicas-1].odd = 1, sh.change != 0
+	if sh.newcomer {
+		s.replicas[sh.replicas-1], s.restarts = replica{odd: true, restart: 1}, 1
+	}
 	return sh.tidy(s)
 }
 
@@ -111,6 +123,7 @@ func (sh shape) next(s gate, emit step[gate]) {
 			sh.stop(s, i, tidied)
 		} else {
 			sh.vouch(s, i, tidied)
+			sh.welcome(s, i, tidied)
 		}
 		sh.muster(s, i, tidied)
 	}
@@ -170,6 +183,9 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 			continue
 		case elected && r.term <= c.term && !(r.shuns && c.odd && !is("removedMayLead")):
 			me.log, me.acked, me.knows, name = c.log, r.acked|c.log&(3<<(2*k)), r.knows || c.knows, "follow"
+			if sh.newcomer && r.odd && (k == 0 || is("anyLeaderWelcomes")) {
+				n.followed |= c.runs
+			}
 		case !elected && r.term < c.term && sh.wouldVote(&s, r, c):
 			me.voted |= c.runs
 		default:

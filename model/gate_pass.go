@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // stop sends a replica to the gate with its own disk, an empty one, or any
 // older log. That is more than a real rollback can do.
@@ -62,6 +65,38 @@ func (sh shape) vouch(s gate, i int, emit step[gate]) {
 		if n := s; first != 0 && s.counted&(1<<(2*k)) != 0 && c.term > s.position(first&-first)/2 {
 			n.admit(i, pass{c.term, 2 * c.term})
 			emit("vouch", k, false, n, "")
+		}
+	}
+}
+
+// welcome lets the newcomer in with no change of leader. Only the leader that
+// added it does so, only once, and after a commit. A campaign has too few entries
+// to spend one on that, so a majority that is still in its term will also do.
+func (sh shape) welcome(s gate, i int, emit step[gate]) {
+	me := s.replicas[i]
+	if !sh.newcomer || !me.odd {
+		return
+	}
+	if is("emptyMeansNew") {
+		if me.log == 0 {
+			s.admit(i, pass{})
+			emit("enter", 0, false, s, "")
+		}
+		return
+	}
+	for _, leader := range s.replicas[:sh.replicas] {
+		k := bits.TrailingZeros8(leader.runs)
+		if leader.runs == 0 || !s.campaigns[k].elected || k != 0 && !is("anyLeaderWelcomes") || s.welcomed&leader.runs != 0 && !is("welcomeTwice") {
+			continue
+		}
+		commits := me.barrier&s.counted&(2<<(2*k)) != 0 ||
+			sh.majority(&s, leader.knows, func(r replica) bool { return r.restart == 0 && r.term == leader.term })
+		if n, violation := s, ""; commits || is("welcomeWithoutCommit") {
+			if n.welcomed |= leader.runs; s.followed&leader.runs != 0 {
+				violation = remembered
+			}
+			n.admit(i, pass{leader.term, 2 * leader.term})
+			emit("welcome", k, false, n, violation)
 		}
 	}
 }
