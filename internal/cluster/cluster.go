@@ -120,8 +120,12 @@ type Replica struct {
 	// was read. It has sent nothing since to a replica which that list removed.
 	Heard uint64
 
-	Leads  bool `json:",omitempty"`
-	Ready  bool `json:",omitempty"` // it has kept up with the leader for a while
+	Leads bool `json:",omitempty"`
+	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
+	// Settled says that it has led for long enough to have warmed up.
+	Settled bool `json:",omitempty"`
+	// Load is how many bytes a second the shard has lately committed.
+	Load   int `json:",omitempty"`
 	Digest Digest
 }
 

@@ -1,35 +1,80 @@
 package cluster
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+const (
+	// A shard with less Load than quietLoad, a few hundred references a second,
+	// counts as having that much. Nobody notices when its leader moves.
+	quietLoad = 64 << 10
+	// A busy node gives up a shard only if that spares it a clearGain-th of its load.
+	clearGain = 6
+)
+
 // Leaders returns who should lead each shard that has a leader. It starts from
 // today's leaders and moves one only to even out the load, so a balanced
 // cluster stays as it is.
+//
+// A new leader has nothing cached. So while any shard is busy there is one move
+// at a time, and none until every leader has settled.
 func (v View) Leaders() map[ids.Shard]string {
-	s := seating{leader: map[ids.Shard]string{}, fit: map[ids.Shard][]string{}, load: loads{}}
+	s := v.seating()
+	busy := slices.ContainsFunc(s.shards, func(shard ids.Shard) bool { return s.weight[shard] > quietLoad })
+	for !busy || s.settled {
+		chain := s.relief()
+		if len(chain) == 0 {
+			break
+		}
+		if busy {
+			s.move(chain[0])
+			break
+		}
+		for _, h := range chain {
+			s.move(h) // this lowers the greatest of the loads that it changes, so the loop ends
+		}
+	}
+	return s.leader
+}
+
+// A seating is who leads what, and who else could.
+type seating struct {
+	shards  []ids.Shard // the lightest first
+	weight  map[ids.Shard]int
+	leader  map[ids.Shard]string
+	fit     map[ids.Shard][]string
+	load    loads
+	settled bool
+}
+
+// seating has today's leaders, but for those that must go.
+func (v View) seating() seating {
+	s := seating{weight: map[ids.Shard]int{}, leader: map[ids.Shard]string{}, fit: map[ids.Shard][]string{}, load: loads{}, settled: true}
+	var leaving []ids.Shard
 	for _, shard := range sortedKeys(v.Members) {
 		url, _ := v.Leader(shard)
 		if url == "" {
 			continue
 		}
-		s.fit[shard] = v.fitToLead(shard)
+		r := v.Nodes[url].Hosted[shard]
+		s.shards, s.settled = append(s.shards, shard), s.settled && r.Settled
+		s.weight[shard], s.leader[shard], s.fit[shard] = max(r.Load, quietLoad), url, v.fitToLead(shard)
+		s.load[url] += s.weight[shard]
 		if !v.willing(url) && len(s.fit[shard]) > 0 {
-			url = s.fit[shard][0]
+			leaving = append(leaving, shard)
 		} else if v.catchingUp(shard) {
 			s.fit[shard] = nil
 		}
-		s.shards = append(s.shards, shard)
-		s.leader[shard] = url
-		s.load[url]++
 	}
-	for slices.ContainsFunc(sortedKeys(s.load), s.relieve) {
-		// Each round lowers the sum of the squared loads, so this ends.
+	for _, shard := range leaving {
+		s.move(handover{shard, slices.MinFunc(s.fit[shard], s.load.compare)})
 	}
-	return s.leader
+	slices.SortStableFunc(s.shards, func(a, b ids.Shard) int { return cmp.Compare(s.weight[a], s.weight[b]) })
+	return s
 }
 
 // catchingUp reports whether a replica may be in a rebuild, which another leader
@@ -53,53 +98,82 @@ func (v View) fitToLead(shard ids.Shard) (urls []string) {
 	return urls
 }
 
-type seating struct {
-	shards []ids.Shard
-	leader map[ids.Shard]string
-	fit    map[ids.Shard][]string
-	load   loads
+type handover struct {
+	shard ids.Shard
+	to    string
 }
 
-// relieve looks for the shortest chain of handovers from a node to one that
-// leads at least two shards fewer, and makes them.
-func (s seating) relieve(busy string) bool {
+func (s seating) move(h handover) {
+	s.load[s.leader[h.shard]] -= s.weight[h.shard]
+	s.load[h.to] += s.weight[h.shard]
+	s.leader[h.shard] = h.to
+}
+
+// led returns a node's shards, the lightest first.
+func (s seating) led(url string) []ids.Shard {
+	return slices.DeleteFunc(slices.Clone(s.shards), func(shard ids.Shard) bool { return s.leader[shard] != url })
+}
+
+// movable leaves out a node's heaviest shard if that is hot: it would be the
+// slowest to recover from a move, and the others can make room for it.
+func (s seating) movable(url string) []ids.Shard {
+	led, total := s.led(url), 0
+	for _, weight := range s.weight {
+		total += weight
+	}
+	if n := len(led); n > 0 && 2*s.weight[led[n-1]]*len(s.shards) > 3*total {
+		return led[:n-1]
+	}
+	return led
+}
+
+// relief returns handovers that help the busiest node that can be helped.
+func (s seating) relief() []handover {
+	for _, busy := range slices.Backward(slices.SortedFunc(maps.Keys(s.load), s.load.compare)) {
+		if chain := s.chain(busy); len(chain) > 0 {
+			return chain
+		}
+	}
+	return nil
+}
+
+// chain looks for the shortest chain of handovers that leaves every node on it with
+// clearly less than the first has now. It returns the last handover first, so that a
+// node has made room before it is given more.
+func (s seating) chain(busy string) (chain []handover) {
+	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led(busy)))/clearGain
 	via := map[string]ids.Shard{} // the shard that each node on a chain would take over
 	for queue := []string{busy}; len(queue) > 0; queue = queue[1:] {
-		for _, shard := range s.shards {
-			if s.leader[shard] != queue[0] {
+		from, load := queue[0], s.load[queue[0]]
+		if from != busy {
+			load += s.weight[via[from]]
+		}
+		for _, shard := range s.movable(from) {
+			if load-s.weight[shard] >= limit {
 				continue
 			}
-			for _, url := range s.fit[shard] {
+			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {
 				if _, seen := via[url]; seen || url == busy {
 					continue
 				}
-				via[url] = shard
-				queue = append(queue, url)
-				if s.load[url]+2 <= s.load[busy] {
-					s.load[url]++
-					s.load[busy]--
-					for url != busy {
-						taken := via[url]
-						s.leader[taken], url = url, s.leader[taken]
+				via[url], queue = shard, append(queue, url)
+				if s.load[url]+s.weight[shard] < limit {
+					for ; url != busy; url = s.leader[via[url]] {
+						chain = append(chain, handover{via[url], url})
 					}
-					return true
+					return chain
 				}
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 // Successor returns the voter that a leader which must step down should hand
 // over to, or "".
 func (v View) Successor(shard ids.Shard, leader string) string {
-	load := loads{}
-	for other := range v.Members {
-		url, _ := v.Leader(other)
-		load[url]++
-	}
 	if fit := slices.DeleteFunc(v.fitToLead(shard), func(url string) bool { return url == leader }); len(fit) > 0 {
-		return slices.MinFunc(fit, load.compare)
+		return slices.MinFunc(fit, v.seating().load.compare)
 	}
 	var successor string
 	var best Position

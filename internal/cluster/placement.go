@@ -34,7 +34,7 @@ const charterPatience = 10 * time.Second
 // fewestVoters is how many must be left for a voter to go with no replacement.
 const fewestVoters = 3
 
-// loads counts the replicas on each node.
+// loads has what each node carries: its replicas, or the weight of those that lead.
 type loads map[string]int
 
 func (v View) loads() loads {
@@ -66,9 +66,15 @@ func (v View) crowd(url string, among []string) (n int) {
 	return n
 }
 
-// bestHome chooses a node for a replica beside others: the emptier zone, then the
-// lighter load, then the fewest shards in common. Fixed groups of three would
-// leave all the work of a dead node to two (journal/slow-machines.md).
+// compareHomes ranks two nodes as places for a replica among others: the emptier
+// zone first, and then the lighter load.
+func (v View) compareHomes(a, b string, among []string, l loads) int {
+	return cmp.Or(cmp.Compare(v.crowd(a, among), v.crowd(b, among)), cmp.Compare(l[a], l[b]))
+}
+
+// bestHome chooses a node for a replica beside others. A tie goes to the one with
+// the fewest shards in common. Fixed groups of three would leave all the work of
+// a dead node to two (journal/slow-machines.md).
 func (v View) bestHome(spares, others []string, l loads) string {
 	shared := map[string]int{}
 	for _, members := range v.Members {
@@ -81,7 +87,7 @@ func (v View) bestHome(spares, others []string, l loads) string {
 		}
 	}
 	return slices.MinFunc(spares, func(a, b string) int {
-		return cmp.Or(cmp.Compare(v.crowd(a, others), v.crowd(b, others)), cmp.Compare(l[a], l[b]), cmp.Compare(shared[a], shared[b]))
+		return cmp.Or(v.compareHomes(a, b, others, l), cmp.Compare(shared[a], shared[b]))
 	})
 }
 
@@ -162,15 +168,16 @@ func (p planner) surplus(voters []string) string {
 		return slices.Min(leaving)
 	}
 	return slices.MaxFunc(voters, func(a, b string) int {
-		return cmp.Or(cmp.Compare(p.crowd(a, voters), p.crowd(b, voters)), p.load.compare(a, b))
+		return cmp.Or(p.compareHomes(a, b, voters, p.load), cmp.Compare(a, b))
 	})
 }
 
 // bestMove begins the move that does most to spread a shard over zones, or else
 // closes the widest gap between two nodes' loads. It foresees which voter
-// shrink will then remove, so that no move is undone.
+// shrink will then remove, so that no move is undone, and would rather that
+// this were not a leader.
 func (p planner) bestMove() (move map[ids.Shard]Change) {
-	best := []int{0, 1}
+	best := []int{0, 1, 1}
 	for _, shard := range sortedKeys(p.Members) {
 		members := p.Members[shard]
 		for _, spare := range p.spares(members) {
@@ -178,7 +185,10 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 			p.load[spare]++
 			victim := p.surplus(voters)
 			p.load[spare]--
-			gain := []int{p.crowd(victim, voters) - p.crowd(spare, voters), p.load[victim] - p.load[spare]}
+			gain := []int{p.crowd(victim, voters) - p.crowd(spare, voters), p.load[victim] - p.load[spare], 1}
+			if p.Nodes[victim].Hosted[shard].Leads {
+				gain[2] = 0
+			}
 			if slices.Compare(gain, best) > 0 {
 				best, move = gain, map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
 			}

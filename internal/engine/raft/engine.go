@@ -72,6 +72,7 @@ type Engine struct {
 	peers    *gossip.Peers
 	cache    *pebble.Cache
 	rebuilds *rate.Limiter
+	strain   strain
 	room     atomic.Int32
 	stopped  atomic.Bool
 	rejoined atomic.Bool

@@ -96,11 +96,14 @@ func (k *keeper) found(ctx context.Context, d *disk, charter cluster.Members) er
 type voucher struct {
 	Term    uint64
 	Members cluster.Members
+	// Welcome says that no run of the asking replica has yet spoken to any leader.
+	Welcome bool `json:",omitempty"`
 }
 
 // askToVouch has the others commit, change leader and commit again. After the
 // first commit, nothing rests on what this replica may have forgotten. After
-// the change, no leader remembers it either.
+// the change, no leader remembers it either. A replica that is welcomed
+// needs no change, since there is nothing to remember.
 func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
 	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
 	defer cancel()
@@ -110,17 +113,17 @@ func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
 		changed := k.e.peers.Changed()
 		if leader := k.e.Leader(k.shard); leader != "" {
 			var v voucher
-			url := fmt.Sprintf("%s%s%d?resign=%d", leader, vouchPath, k.shard, first)
+			url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, vouchPath, k.shard, k.id, first)
 			if err = k.e.self.Call(ctx, http.MethodPost, url, &v); err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
 				case k.removed() || cluster.Era(v.Term) < k.members().Era:
 					return cluster.Pass{}, errors.New("the member list has changed")
+				case v.Welcome || first != 0 && v.Term > first:
+					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
 				case first == 0:
 					first = v.Term
 					continue
-				case v.Term > first:
-					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
 				}
 				err = errors.New("the leader has not changed")
 			}
@@ -132,7 +135,7 @@ func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
 
 // vouch commits an entry for a replica at the gate, or steps down if this one
 // leads in the term resign.
-func (r *replica) vouch(resign uint64) (voucher, error) {
+func (r *replica) vouch(asker, resign uint64) (voucher, error) {
 	s := r.leading.Load()
 	if s == nil {
 		return voucher{}, errNotLeading
@@ -149,7 +152,15 @@ func (r *replica) vouch(resign uint64) (voucher, error) {
 	if id, term, _, err := r.host.GetLeaderID(r.k.group()); err != nil || id != r.id || term != s.term {
 		return voucher{}, errNotLeading
 	}
-	return voucher{s.term, r.log.Members()}, nil
+	return voucher{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
+}
+
+// welcome reports, once, that this leader added a replica. The replica cannot know
+// that it is new, for its disk may have been wiped. But any other pass that it has
+// had is of a later term, and the commit has just shown that no such term has a leader.
+func (r *replica) welcome(id, term uint64) bool {
+	last := r.welcomed.Load()
+	return id > last && id == r.log.AddedIn(term) && r.welcomed.CompareAndSwap(last, id)
 }
 
 // override makes this replica's log the truth, on an operator's word.

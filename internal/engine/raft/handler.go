@@ -40,8 +40,9 @@ func (e *Engine) Handler() http.Handler {
 		r.transport.ServeHTTP(w, req)
 	}))
 	mux.HandleFunc("POST "+vouchPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
-		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // no term is 0
-		v, err := r.vouch(resign)
+		asker, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
+		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // nor is a term
+		v, err := r.vouch(asker, resign)
 		gossip.Answer(w, v, err)
 	}))
 	mux.HandleFunc("POST "+forcePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {

@@ -143,7 +143,7 @@ func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
 	c.isolate(raftPath, heir) // by gossip it stays alive
 	time.Sleep(2 * heirHeard)
 	st := steward{replica: leader.engine.Load().running(0)}
-	if st.handOver(&shard{}, heir.url, resignRetry) {
+	if st.handOver(&shard{}, heir.url, resignRetry, "a test") {
 		t.Error("the lead was offered to it")
 	}
 }

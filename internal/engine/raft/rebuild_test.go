@@ -65,7 +65,7 @@ func TestARebuildEndsWhenAnotherLeads(t *testing.T) {
 		if c.write(0, "last", "v") != old {
 			return nil
 		}
-		_, err := old.engine.Load().running(0).vouch(old.hosted(0).Term)
+		_, err := old.engine.Load().running(0).vouch(0, old.hosted(0).Term)
 		return errors.Join(errors.New("the old leader still leads"), err)
 	})
 	n.awaitRow("last", "v")
@@ -110,4 +110,34 @@ func TestALearnerThatIsBeingRebuiltGetsNoVote(t *testing.T) {
 	}
 	c.others(c.write(0, "last", "v"))[0].stop()
 	c.write(0, "last", "w")
+}
+
+func TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	c := newCrawlingCluster(t)
+	c.settle(3)
+	leader, learner := c.fill(), c.addNode()
+	learner.start()
+	c.eventually(func() error {
+		_, err := leader.engine.Load().SetDuty(t.Context(), c.others(leader)[0].url, cluster.Draining)
+		return err
+	})
+	learner.awaitRebuild()
+	added, first := learner.engine.Load().peers.Members()[0].Term, learner.engine.Load().running(0).log.Floor().Term
+	if first != added {
+		t.Fatalf("the replica was added in term %d, and let in only in %d", added, first)
+	}
+
+	// With a wiped disk it looks just as new. It stays a learner, as its gossip is not heard.
+	learner.ignore(gossip.Path, c.others(learner))
+	pace(rate.Inf, c.nodes...)
+	c.write(0, "first", "v")
+	learner.awaitRow("first", "v")
+	learner.stop()
+	learner.wipe()
+	learner.start()
+	learner.awaitRow("first", "v")
+	if second := learner.engine.Load().running(0).log.Floor().Term; second <= first {
+		t.Errorf("it was let in again in term %d, whose leader remembers what it has forgotten", second)
+	}
 }

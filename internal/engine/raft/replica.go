@@ -54,11 +54,13 @@ type replica struct {
 	ready        atomic.Bool
 	leading      atomic.Pointer[shard]
 	resign       atomic.Uint64 // a term in which it was asked to step down
+	welcomed     atomic.Uint64 // the last replica that it let in; IDs only grow
 	elected      chan struct{} // wakes follow
 	nudged       chan struct{} // wakes run
 
 	audit     audit
 	retention retention
+	meter     meter
 }
 
 func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
@@ -119,6 +121,7 @@ func (r *replica) stop() error {
 // LeaderUpdated implements raftio.IRaftEventListener.
 func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
 	r.leader.Store(&info)
+	r.log.Leads.Store(info.LeaderID == r.id)
 	wake(r.elected)
 }
 
@@ -138,9 +141,9 @@ func wake(c chan struct{}) {
 
 func (r *replica) describe(status *cluster.Replica) {
 	if s := r.leading.Load(); s != nil && s.term >= status.Term {
-		status.Leads, status.Term = true, s.term
+		status.Leads, status.Term, status.Settled = true, s.term, time.Since(s.began) > warmUp
 	}
-	status.Ready = r.ready.Load()
+	status.Ready, status.Load = r.ready.Load(), int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {
 		status.Digest = digests[len(digests)-1].Digest
 	}
@@ -187,6 +190,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		if ready := now.Sub(behind) > readyAfter; r.ready.Swap(ready) != ready {
 			r.k.e.peers.Announce()
 		}
+		r.meter.note(now, r.log.Written(), r.ready.Load())
 		// The log that set the floor may have been lost since.
 		if belowFloor && now.Sub(heard) > readyAfter {
 			if pass, err := view.Muster(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {

@@ -77,6 +77,7 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 	}()
 	led, limit := time.Now(), r.k.e.rebuilds
 	return r.rows.Export(func(page []byte) error {
+		r.k.e.strain.giveWay()
 		for owed := len(page); ; owed -= limit.Burst() {
 			if id, _ := r.follows(); r.leadsIn() != 0 {
 				led = time.Now()
@@ -105,6 +106,7 @@ func (r *replica) install(next func() ([]byte, error)) error {
 		if r.k.e.room.Load() != ample {
 			return nil, ErrFull
 		}
+		r.k.e.strain.giveWay()
 		return next()
 	})
 }

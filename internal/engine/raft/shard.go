@@ -69,9 +69,10 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	s.order.Lock()
 	defer s.order.Unlock()
 	s.buffer = rows.AppendCommit(s.buffer[:0], guard, batch)
-	wait := s.propose(s.buffer)
+	began, wait := time.Now(), s.propose(s.buffer)
 	return func() error {
 		_, err := wait(nil)
+		s.r.k.e.strain.note(time.Since(began))
 		return err
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// A new leader changes nothing for this long, so that all views can catch up.
 	settle = time.Second
+	// A leader has warmed up after this long, and a busy cluster may move the next.
+	warmUp = 3 * time.Second
 	// A handover that fails holds up commits for an election timeout, so one
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
@@ -47,7 +49,7 @@ func (st *steward) work(view cluster.View) {
 		return
 	}
 	if st.resign.Swap(0) == s.term {
-		st.handOver(s, view.Successor(st.k.shard, self), resignRetry)
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "a replica is at the start gate")
 		return
 	}
 	if st.k.shard == 0 {
@@ -64,11 +66,11 @@ func (st *steward) work(view cluster.View) {
 	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
 	switch {
 	case changing && change.URL == self:
-		st.handOver(s, view.Successor(st.k.shard, self), resignRetry)
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "its replica is to be removed")
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:
-		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry) {
+		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, reasonToMove(view.Nodes[self])) {
 			return
 		}
 	}
@@ -78,8 +80,18 @@ func (st *steward) work(view cluster.View) {
 	}
 }
 
+func reasonToMove(self cluster.Node) string {
+	switch {
+	case self.Full:
+		return "the disk is nearly full"
+	case self.Duty != cluster.InService:
+		return "the node is leaving"
+	}
+	return "balance"
+}
+
 // handOver asks another voter to lead, unless this term's last try was recent.
-func (st *steward) handOver(s *shard, to string, retry time.Duration) bool {
+func (st *steward) handOver(s *shard, to string, retry time.Duration, why string) bool {
 	id := st.k.members().At(to)
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
 		return false
@@ -90,7 +102,7 @@ func (st *steward) handOver(s *shard, to string, retry time.Duration) bool {
 	}
 	st.handedOver = time.Now()
 	err := st.host.RequestLeaderTransfer(st.k.group(), id)
-	st.k.log.Info("handing over the lead", "to", to, "error", err)
+	st.k.log.Info("handing over the lead", "to", to, "why", why, "kib_per_s", st.meter.rate.Load()>>10, "error", err)
 	return true
 }
 
@@ -113,6 +125,8 @@ func (st *steward) change(s *shard, version uint64, c cluster.Change) {
 			s.end() // it may yet commit, and the next Begin waits for that
 		}
 		s.order.Unlock()
+		// Until a dead voter is removed, each commit needs all the others.
+		st.planned = time.Time{}
 	}
 	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
 }

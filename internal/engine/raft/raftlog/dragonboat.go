@@ -82,25 +82,37 @@ func (db logDB) RemoveEntriesTo(group, id, index uint64) error {
 // of that follower's heartbeats, and does nothing else meanwhile. Reads that take
 // longer than a heartbeat pile up until it is deposed. So they go in pieces, and
 // stop after readBudget.
+//
+// It also reads twice for each commit, which waits. So a leader begins with a
+// small piece, and reads for only a readShare-th of the time since it last did.
 const (
 	readBudget   = 10 * time.Millisecond
+	readShare    = 5
+	firstPiece   = 8
 	pieceEntries = 128
 	pieceBytes   = 1 << 20
 )
 
 func (db logDB) IterateEntries(entries []pb.Entry, size, group, id, low, high, maxSize uint64) ([]pb.Entry, uint64, error) {
 	defer db.log.opts.Fuse.Catch()
-	for began := time.Now(); low < high; {
+	budget, piece := readBudget, uint64(pieceEntries)
+	if l := db.log; l.Leads.Load() && high-low > firstPiece {
+		if last := l.lastRead.Load(); last != nil {
+			budget, piece = min(budget, time.Since(*last)/readShare), firstPiece
+		}
+		defer func() { l.lastRead.Store(new(time.Now())) }()
+	}
+	for began := time.Now(); low < high; piece = min(2*piece, pieceEntries) {
 		had := len(entries)
 		var err error
-		entries, size, err = db.ILogDB.IterateEntries(entries, size, group, id, low, min(high, low+pieceEntries), min(maxSize, size+pieceBytes))
+		entries, size, err = db.ILogDB.IterateEntries(entries, size, group, id, low, min(high, low+piece), min(maxSize, size+pieceBytes))
 		if err == nil && len(entries) == had {
 			err = fmt.Errorf("entries from %d to %d are missing", low, high)
 		}
 		if low += uint64(len(entries) - had); db.must(err) != nil || size > maxSize {
 			break
 		}
-		if low < high && maxSize < math.MaxUint64 && time.Since(began) > readBudget {
+		if low < high && maxSize < math.MaxUint64 && time.Since(began) > budget {
 			return entries, maxSize + 1, nil // the only reason for stopping that Dragonboat accepts
 		}
 	}

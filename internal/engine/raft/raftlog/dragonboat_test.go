@@ -38,3 +38,13 @@ func TestASlowReadStopsEarlyIfItMay(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatHasJustReadTakesASmallPiece(t *testing.T) {
+	db := logDB{slowLog{}, &Log{opts: Options{Fuse: fuse.New()}}}
+	db.log.Leads.Store(true)
+	for _, want := range []int{pieceEntries, firstPiece} {
+		if entries, _, err := db.IterateEntries(nil, 0, 1, 1, 1, 1000, 64<<20); err != nil || len(entries) != want {
+			t.Errorf("got %d entries, want %d; %v", len(entries), want, err)
+		}
+	}
+}

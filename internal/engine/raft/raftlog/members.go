@@ -15,6 +15,7 @@ import (
 type roll struct {
 	members cluster.Members
 	pending []change // not known to be committed
+	added   change   // the last committed one that added a learner
 }
 
 type change struct {
@@ -23,7 +24,7 @@ type change struct {
 }
 
 func (r *roll) restore(m pb.Membership) {
-	r.pending = nil
+	r.pending, r.added = nil, change{}
 	r.members = cluster.Members{Version: m.ConfigChangeId, Voters: maps.Clone(m.Addresses), Learners: maps.Clone(m.NonVotings)}
 }
 
@@ -44,7 +45,11 @@ func (r *roll) append(entries []pb.Entry) {
 
 func (r *roll) commit(index uint64) {
 	for len(r.pending) > 0 && r.pending[0].index <= index {
-		r.members, r.pending = r.pending[0].apply(r.members), r.pending[1:]
+		c := r.pending[0]
+		r.members, r.pending = c.apply(r.members), r.pending[1:]
+		if c.Type == pb.AddNonVoting && r.members.Version == c.index {
+			r.added = c
+		}
 	}
 }
 
@@ -82,6 +87,17 @@ func (l *Log) Awaits(members cluster.Members) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(l.roll.pending, func(c change) bool { return c.index == members.Version && c.term == members.Term })
+}
+
+// AddedIn returns the last learner to be added, if the leader of this term
+// added it, or 0.
+func (l *Log) AddedIn(term uint64) (id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.roll.added.term != term {
+		return 0
+	}
+	return l.roll.added.ReplicaID
 }
 
 // decree returns an entry that changes the list whatever its version.

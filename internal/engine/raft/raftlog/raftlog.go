@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lni/dragonboat/v4/config"
@@ -38,6 +39,10 @@ type Options struct {
 
 // A Log is one replica's log.
 type Log struct {
+	// Leads is set while the replica does. Its reads are then for followers that lag.
+	Leads    atomic.Bool
+	lastRead atomic.Pointer[time.Time] // for one of those
+
 	opts     Options
 	tan      raftio.ILogDB
 	snapshot pb.Snapshot // the one that the log was opened with

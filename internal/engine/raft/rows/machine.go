@@ -9,7 +9,6 @@ import (
 	sm "github.com/lni/dragonboat/v4/statemachine"
 
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -63,12 +62,12 @@ func parseGuard(data []byte) engine.Guard {
 	return engine.Guard{Epoch: be.Uint64(data), Seq: be.Uint64(data[8:])}
 }
 
-func readState(db *writeback.DB) (applied uint64, guard engine.Guard, err error) {
-	state, found, err := db.Get(stateKey)
-	if !found {
-		return 0, engine.Guard{}, err
+// parseState reads the row at stateKey, which is empty before the first entry.
+func parseState(state []byte) (applied uint64, guard engine.Guard) {
+	if len(state) == 0 {
+		return 0, engine.Guard{}
 	}
-	return be.Uint64(state[guardSize:]), parseGuard(state), err
+	return be.Uint64(state[guardSize:]), parseGuard(state)
 }
 
 // Machine returns the rows as Dragonboat wants them.

@@ -3,12 +3,14 @@ package rows
 import (
 	"bytes"
 	"errors"
-	"io"
 	"os"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
 // A rebuild fills partialDir, and takes effect when that is renamed to
@@ -75,24 +77,22 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 }
 
 func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
-	db, err := r.openDB(partialDir)
-	if err != nil {
+	l := loader{opts: r.options(new(writeback.Pacer)), dir: r.path(partialDir)}
+	if l.db, err = pebble.Open(l.dir, l.opts); err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
-	for {
-		page, err := next()
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			return 0, err
-		}
-		if err := db.Write(engine.BatchOf(page)); err != nil {
-			return 0, err
-		}
+	defer func() { err = errors.Join(err, l.db.Close()) }()
+	if err := l.load(next); err != nil {
+		return 0, err
 	}
-	applied, _, err = readState(db)
-	return applied, errors.Join(err, db.Flush())
+	state, closer, err := l.db.Get(stateKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	applied, _ = parseState(state)
+	return applied, closer.Close()
 }
 
 // swap puts the new rows in place, unless the old have overtaken them.

@@ -77,22 +77,27 @@ func Open(opts Options) (*Rows, error) {
 func (r *Rows) path(name string) string { return filepath.Join(r.opts.Dir, name) }
 
 func (r *Rows) open() error {
-	db, err := r.openDB(currentDir)
+	pacer := new(writeback.Pacer)
+	disk, err := pebble.Open(r.path(currentDir), r.options(pacer))
 	if err != nil {
 		return err
 	}
-	applied, guard, err := readState(db)
+	db, err := writeback.New(disk, unevenly(r.opts.Buffer), pacer, r.opts.Fuse)
+	if err != nil {
+		return errors.Join(err, disk.Close())
+	}
+	state, _, err := db.Get(stateKey)
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
+	applied, guard := parseState(state)
 	r.guard = guard
 	r.applied.Store(applied)
 	r.current.Store(&database{DB: db})
 	return nil
 }
 
-func (r *Rows) openDB(name string) (*writeback.DB, error) {
-	pacer := new(writeback.Pacer)
+func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 	opts := &pebble.Options{
 		Cache:                       r.opts.Cache,
 		FS:                          fencedFS{vfs.Default, r.opts.Fuse, pacer},
@@ -109,15 +114,8 @@ func (r *Rows) openDB(name string) (*writeback.DB, error) {
 		},
 	}
 	tune(opts)
-	disk, err := pebble.Open(r.path(name), opts)
-	if err != nil {
-		return nil, err
-	}
-	db, err := writeback.New(disk, unevenly(r.opts.Buffer), pacer, r.opts.Fuse)
-	if err != nil {
-		return nil, errors.Join(err, disk.Close())
-	}
-	return db, nil
+	opts.EnsureDefaults()
+	return opts
 }
 
 // unreadable stops the replica, which would otherwise go on without some rows.
@@ -269,6 +267,11 @@ func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		f = fs.pacer.File(f)
 	}
 	return f, err
+}
+
+func (fs fencedFS) Link(from, to string) error {
+	fs.fuse.Fence()
+	return fs.FS.Link(from, to)
 }
 
 func (fs fencedFS) Remove(name string) error {

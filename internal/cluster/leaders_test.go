@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// seated returns a view with a shard for each "abc:7": its voters, the leader
+// first, and its load in MiB a second.
+func seated(shards ...string) View {
+	v := View{map[string]Node{}, map[ids.Shard]Members{}}
+	for i, spec := range shards {
+		voters, mib, _ := strings.Cut(spec, ":")
+		var load int
+		fmt.Sscan(mib, &load)
+		v.Members[ids.Shard(i)] = Charter(strings.Split(voters, ""))
+		for id, url := range v.Members[ids.Shard(i)].Voters {
+			if !v.Nodes[url].Live {
+				v.Nodes[url] = Node{Live: true, Report: Report{Hosted: map[ids.Shard]Replica{}}}
+			}
+			v.Nodes[url].Hosted[ids.Shard(i)] = Replica{ID: id, State: Running, Ready: true, Term: 1, Leads: id == 1, Settled: true, Load: load << 20}
+		}
+	}
+	return v
+}
+
+func planned(v View) (leaders string) {
+	plan := v.Leaders()
+	for _, shard := range sortedKeys(plan) {
+		leaders += plan[shard]
+	}
+	return leaders
+}
+
+func TestLeadersGoByLoad(t *testing.T) {
+	for _, test := range []struct{ name, shards, want string }{
+		{"even loads, uneven counts", "ab:30 ba:10 ba:10 ba:10", "abbb"},
+		{"even counts, uneven loads", "ab:30 ab:10 ba:5 ba:5", "abbb"},
+		{"one move at a time, to the idlest", "abc:10 abc:10 abc:10 abc:10 b:1", "caaab"},
+		{"a small gain is not worth a move", "ab:10 ab:10 ab:10 ab:10 b:25", "aaaab"},
+		{"a hot shard stays, though only it could move", "ab:30 a:10 b:1 c:10", "aabc"},
+		{"a chain begins at its far end", "ab:10 a:10 a:10 bc:10 b:10 c:10", "aaacbc"},
+		{"quiet shards all move at once", "abc:0 abc:0 abc:0", "bca"},
+	} {
+		if got := planned(seated(strings.Fields(test.shards)...)); got != test.want {
+			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
+		}
+	}
+}
+
+func TestBusyLeadersWaitForTheLastToSettle(t *testing.T) {
+	v := seated("ab:10", "ab:10", "c:10")
+	r := v.Nodes["c"].Hosted[2]
+	r.Settled = false
+	if v.Nodes["c"].Hosted[2] = r; planned(v) != "aac" {
+		t.Errorf("the leaders are to be %s", planned(v))
+	}
+}
+
+// Each move is planned afresh, so a chain may be left half done.
+func TestBusyLeadersComeToRest(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		nodes, shards := 3+random.IntN(10), make([]string, 4+random.IntN(40))
+		for i := range shards {
+			for _, n := range random.Perm(nodes)[:3] {
+				shards[i] += string(rune('a' + n))
+			}
+			shards[i] += fmt.Sprint(":", int(10*random.ExpFloat64()))
+		}
+		peak := func() int { return slices.Max(slices.Collect(maps.Values(seated(shards...).seating().load))) }
+		for moves, moved := 0, true; moved; moves++ {
+			before := peak()
+			moved = false
+			for shard, to := range seated(shards...).Leaders() {
+				if shards[shard][:1] != to {
+					shards[shard], moved = to+strings.Replace(shards[shard], to, "", 1), true
+				}
+			}
+			if peak() > before || moves > 2*len(shards) {
+				t.Fatalf("seed %d: move %d takes the peak from %d to %d: %v", seed, moves, before, peak(), shards)
+			}
+		}
+	}
+}
