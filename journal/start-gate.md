@@ -59,6 +59,27 @@ a forced start jumps, by 2³², and those high bits also rank its member lists a
   usable log reaches that, the shard waits for an operator instead of going on quietly.
 - **Founding is the same gate.** A founder writes the first entries itself, and then musters.
 
+## The pause after a forced start
+
+A forced start may lose holds, so deletion must wait for the operator. At first the survivor raised an alarm in
+memory for five seconds, and a chore of the collector committed the pause. A reader saw that this could be
+skipped: by a crash, or by a bucket that was away for those seconds, since the collector waits for the bucket.
+Nor did condemning look at the alarm, so it raced with the chore.
+
+| Option | Why not |
+|---|---|
+| A marker file on the survivor | It is not replicated, and must be removed in step with a commit. |
+| The forced start writes the pause into the log | The engine would have to know the catalog's rows. |
+| A field in the state row | It needs a new format, for something that few shards ever have. |
+| **A row for each era** | Built. |
+
+The terms already count forced starts, durably and on every replica. An epoch's first decision looks for the row
+of its era, and writes it together with the pause if it is missing. A shard that was forced under an older
+binary pauses once more after the upgrade. `TestAForcedStartPausesWhateverFollows` has the cases.
+
+The other alarm, for replicas that differ, waited for the bucket too and was not seen by condemning. Both are
+fixed. It is still in memory until its pause commits. Losing it then only puts off the discovery to the next pass.
+
 ## Evidence
 
 `internal/engine/raft/gate_test.go` has each scenario on real disks. With the floor taken out, four of

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/local"
 )
 
 func TestForceStart(t *testing.T) {
@@ -17,23 +18,63 @@ func TestForceStart(t *testing.T) {
 func twoNodesAreLost(w *world) {
 	kept := w.publish("", 3)
 	w.wantText(w.cli(1, "force-start", "--yes"), "nothing was changed")
-	survivor := w.leaderOf(0)
-	for _, node := range w.cluster.Nodes() {
-		if node.URL != survivor {
-			node.Kill()
-		}
-	}
-	eventually(w, "the shard is seen to wait for both", func() bool {
-		status, _ := raft.StatusOf(w.ctx, nil, survivor)
-		return slices.ContainsFunc(status.Stalled, func(o cluster.Override) bool { return len(o.Drop) == 2 })
-	})
+	survivor := w.killFollowers().URL
+	w.waitUntilStalled(survivor)
 	w.wantText(w.cli(1, "force-start"), "starts from the log on "+survivor, "is lost for good", "nothing was changed")
 	w.cli(0, "force-start", "--yes")
 	w.restore(kept)
 	eventually(w, "deletion is paused", func() bool { return strings.Contains(w.collector(0).Paused, "forced") })
 
-	// The alarm is still ringing, and pauses the collector four times a second.
 	w.wantText(w.cli(0, "gc", "resume"), "running")
 	time.Sleep(time.Second)
 	w.expect(w.collector(0).Paused == "", w.collector(0))
+}
+
+func TestAForcedStartPausesWhateverFollows(t *testing.T) {
+	play(t, 3, 1, []scenario{{"NoBucketAndACrash", noBucketAndACrash}})
+}
+
+func noBucketAndACrash(w *world) {
+	garbage := w.publish("", 1)
+	survivor, bucket := w.killFollowers(), w.cluster.Stores()[0]
+	bucket.Kill()
+	survivor.Kill()
+	w.check(survivor.Start())
+	w.waitUntilStalled(survivor.URL)
+	w.cli(0, "force-start", "--yes")
+	survivor.Kill()
+	w.restart(bucket)
+	w.restart(survivor)
+
+	w.delete(garbage)
+	w.expect(strings.Contains(w.collector(0).Paused, "forced"), w.collector(0))
+	time.Sleep(time.Second)
+	w.expect(w.stored(garbage.layers[0]), "a layer was deleted")
+
+	// One resume is enough.
+	w.cli(0, "gc", "resume")
+	survivor.Kill()
+	w.restart(survivor)
+	w.waitUntilGone(garbage.layers...)
+	w.expect(w.collector(0).Paused == "", w.collector(0))
+}
+
+// killFollowers returns the node that is left.
+func (w *world) killFollowers() (survivor *local.Process) {
+	leader := w.leaderOf(0)
+	for _, node := range w.cluster.Nodes() {
+		if node.URL == leader {
+			survivor = node
+		} else {
+			node.Kill()
+		}
+	}
+	return survivor
+}
+
+func (w *world) waitUntilStalled(survivor string) {
+	eventually(w, "the shard is seen to wait for both", func() bool {
+		status, _ := raft.StatusOf(w.ctx, nil, survivor)
+		return slices.ContainsFunc(status.Stalled, func(o cluster.Override) bool { return len(o.Drop) == 2 })
+	})
 }

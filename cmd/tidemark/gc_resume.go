@@ -17,7 +17,7 @@ func init() {
 		Use:   "resume",
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
-first. While an alarm still rings, as for five seconds after force-start, it waits.`,
+first. While an alarm still rings, as it does while replicas differ, it waits.`,
 		Example: `  tidemark gc resume`,
 		Args:    cobra.NoArgs,
 	}

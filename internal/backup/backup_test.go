@@ -125,6 +125,33 @@ func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 	}
 }
 
+func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
+	enter := func(loop *arbiter.Loop, era uint64, want bool) {
+		t.Helper()
+		var paused string
+		must(t, loop.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
+			tx.Resume()
+			tx.Pause("by an operator")
+			tx.EnterEra(era)
+			paused = tx.State.Paused
+		}))
+		if strings.Contains(paused, "forced") != want {
+			t.Errorf("in era %d, the pause is %q", era, paused)
+		}
+	}
+	loop := arbitrate(t, memory.New())
+	enter(loop, 0, false)
+	enter(loop, 1, true)
+	enter(loop, 1, false)
+	enter(loop, 2, true)
+
+	b, restored := &bucket{objects: map[string][]byte{}, onCreate: func() {}}, memory.New()
+	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
+	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: testID})
+	must(t, errors.Join(err, Load(t.Context(), b, 0, restored)))
+	enter(arbitrate(t, restored), 1, true)
+}
+
 func TestDamageToAnyObjectIsNoticed(t *testing.T) {
 	b, _ := backUpHosts(t)
 	for name, data := range b.objects {

@@ -28,6 +28,9 @@ func Import(batch *engine.Batch, k, value []byte, firstShard bool) {
 	case k[0] == tableWatched:
 		// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
 		return
+	case k[0] == tableEra:
+		// The new cluster counts its forced starts from the beginning.
+		return
 	case k[0] == tableFenced && firstShard:
 		// The other shards are from earlier moments.
 		batch.Add(engine.Put, in(tableDriving).holder(key(k).holderAt(1)), nil)

@@ -7,15 +7,9 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
-// advance moves the horizon, and pulls the brake if the engine asks for it.
+// advance moves the horizon.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) {
-		tx.AdvanceHorizon()
-		// Asked inside the order, so that an alarm which has ended cannot undo a resume.
-		if trouble := c.Trouble(); trouble != nil {
-			tx.Pause("alarm: " + trouble.Error())
-		}
-	})
+	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) { tx.AdvanceHorizon() })
 }
 
 // expire drops the token records and tombstones that the horizon has passed.

@@ -33,6 +33,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	}
 	for strays := range slices.Chunk(page.strays, r.Sizes.Batch) {
 		if err := r.do(ctx, func(tx *catalog.Tx) {
+			r.heed(tx)
 			for _, id := range strays {
 				tx.Adopt(id)
 			}
@@ -60,7 +61,7 @@ func (r *reconcile) abortUploads(ctx context.Context) error {
 	return r.Store.AbortUploads(ctx, r.Shard, func(id ids.Layer) (bool, error) {
 		return r.ask(ctx, func(tx *catalog.Tx) bool {
 			l, err := tx.Layer(id)
-			return err != nil || l.State != catalog.Open
+			return tx.State.Paused == "" && (err != nil || l.State != catalog.Open)
 		})
 	})
 }

@@ -32,7 +32,10 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	if len(proposals) == 0 || view.Err() != nil {
 		return pollRest, view.Err()
 	}
-	done, err := s.ask(ctx, func(tx *catalog.Tx) bool { return tx.Condemn(proposals) })
+	done, err := s.ask(ctx, func(tx *catalog.Tx) bool {
+		s.heed(tx)
+		return tx.Condemn(proposals)
+	})
 	if !done {
 		return slowRest, err
 	}

@@ -50,6 +50,10 @@ type Shard interface {
 	// The caller calls wait exactly once. It returns nil when the batch is
 	// durable, and returns within a few seconds whatever happens.
 	Commit(guard Guard, batch *Batch) (wait func() error)
+
+	// Era returns how often an operator has forced the shard to start, and so
+	// accepted a loss of commits. It is durable before any Begin that follows.
+	Era() uint64
 }
 
 // A Lead function arbitrates a shard until ctx ends.

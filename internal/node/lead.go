@@ -49,7 +49,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	}
 	loop, log := arbiter.NewLoop(order), n.log.With("shard", id)
 	local := &server.Local{
-		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers()},
+		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(), Era: rows.Era()},
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: &leased{Layers: n.layers}, Peers: n.router.Peers(),
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
@@ -69,7 +69,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		n.keepBackups(ctx, group, local)
 		defer n.router.Lead(local)()
 		group.Go(func() error {
-			chore.Run(ctx, log, local.Chores(collector.DefaultSizes.Batch))
+			chore.Run(ctx, log, append(local.Chores(collector.DefaultSizes.Batch), local.Collector.Brake()))
 			return nil
 		})
 		// Grants need no bucket. The collector does, and the wrong one would

@@ -9,11 +9,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Start must succeed before the shard gets any call. A new shard 0 starts the
-// list with this many shards. Any other new shard joins the list, then copies
-// the fences, and only then may grant (I9).
+// Start must succeed before the shard gets any call, and before its collector
+// runs (I12). A new shard 0 starts the list with this many shards. Any other new
+// shard joins the list, then copies the fences, and only then may grant (I9).
 func (s *Shard) Start(ctx context.Context, shards int) error {
-	ready, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.State.Ready, nil })
+	ready, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) {
+		tx.EnterEra(s.Era)
+		return tx.State.Ready, nil
+	})
 	if ready || err != nil {
 		return err
 	}

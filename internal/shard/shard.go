@@ -32,6 +32,7 @@ type Shard struct {
 	Arbiter arbiter.Arbiter
 	Store   Store
 	Peers   api.PeerServiceClient
+	Era     uint64 // the engine's count of forced starts
 }
 
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {

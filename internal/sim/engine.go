@@ -111,6 +111,8 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 	return err
 }
 
+func (r *replica) Era() uint64 { return 0 }
+
 func (r *replica) Begin(context.Context) (uint64, error) {
 	if r.w.sleep(r.w.hop()); r.w.chance(r.w.faults.CommitFails) {
 		r.w.after(r.w.late(), func() { r.ledger.begin() })

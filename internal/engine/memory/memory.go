@@ -50,6 +50,9 @@ func (s *Shard) Begin(context.Context) (uint64, error) {
 	return s.guard.Epoch, nil
 }
 
+// Era implements engine.Shard.
+func (s *Shard) Era() uint64 { return 0 }
+
 // Commit implements engine.Shard.
 func (s *Shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	err := s.commit(guard, batch)

@@ -50,6 +50,9 @@ func (s *shard) close() {
 	s.writers.Wait()
 }
 
+// Era implements engine.Shard. A failover of the database is out of its sight.
+func (s *shard) Era() uint64 { return 0 }
+
 // Begin implements engine.Shard. Each epoch has a connection of its own, so
 // that a commit whose outcome is unknown is the last of its epoch.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {

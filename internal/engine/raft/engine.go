@@ -243,8 +243,5 @@ func (e *Engine) Trouble(id ids.Shard) error {
 	if r == nil {
 		return nil
 	}
-	if r.k.forced.Load() {
-		return errors.New("the shard was forced to start, and may have forgotten holds and snapshots")
-	}
 	return r.audit.trouble()
 }

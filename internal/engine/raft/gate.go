@@ -179,7 +179,5 @@ func (k *keeper) override(d *disk) error {
 		}
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	err := d.log.Force(o.Term, d.rows.Applied(), keep)
-	k.forced.Store(err == nil)
-	return err
+	return d.log.Force(o.Term, d.rows.Applied(), keep)
 }

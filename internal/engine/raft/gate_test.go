@@ -287,6 +287,15 @@ func TestForceStart(t *testing.T) {
 	cl.write(0, "later", "v")
 	a.awaitRow("later", "v")
 	a.awaitRow("k", "old")
+	// Whoever leads knows of the forced start, whatever has restarted.
+	cl.stop(cl.nodes...)
+	cl.start(cl.nodes...)
+	cl.eventually(func() error {
+		if lead := cl.leading(0); lead == nil || lead.Era() != 1 {
+			return errors.New("no leader is in era 1")
+		}
+		return nil
+	})
 	if kept, _ := filepath.Glob(filepath.Join(a.dir, "shard-0", "given-up-*", "rows")); len(kept) != 1 {
 		t.Error("the last copy of the lost write was not kept")
 	}

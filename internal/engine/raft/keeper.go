@@ -24,9 +24,6 @@ type keeper struct {
 	log   *slog.Logger
 	phase atomic.Pointer[phase]
 	force chan chan error // an operator's overrides, each with room for the answer
-	// forced is set from an override until this replica has led for forcedAlarm.
-	// It has the only log of the new era, so it is the first to lead.
-	forced atomic.Bool
 
 	// The rest belongs to run.
 	id       uint64 // of the replica on disk, or 0

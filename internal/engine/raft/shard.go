@@ -11,6 +11,7 @@ import (
 	"github.com/lni/dragonboat/v4/client"
 	sm "github.com/lni/dragonboat/v4/statemachine"
 
+	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
@@ -76,6 +77,9 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		return err
 	}
 }
+
+// Era implements engine.Shard.
+func (s *shard) Era() uint64 { return cluster.Era(s.term) }
 
 // do commits one of the engine's own entries.
 func (s *shard) do(entry []byte) (sm.Result, error) {

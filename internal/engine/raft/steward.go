@@ -26,10 +26,6 @@ const (
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
 	heirHeard = 150 * time.Millisecond
 
-	// After a forced start the leader stays, and reports trouble, for long enough
-	// that the collector pauses itself.
-	forcedAlarm = 5 * time.Second
-
 	changePatience = time.Second
 	planEvery      = 500 * time.Millisecond
 	digestEvery    = time.Second
@@ -55,10 +51,6 @@ func (st *steward) work(view cluster.View) {
 	if st.k.shard == 0 {
 		st.charter(s, view)
 	}
-	if st.k.forced.Load() && time.Since(s.began) < forcedAlarm {
-		return
-	}
-	st.k.forced.Store(false)
 	if time.Since(s.began) < settle || time.Since(st.planned) < planEvery {
 		return
 	}
