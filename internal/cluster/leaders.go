@@ -12,8 +12,8 @@ const (
 	// A shard with less Load than quietLoad, a few hundred references a second,
 	// counts as having that much. Nobody notices when its leader moves.
 	quietLoad = 64 << 10
-	// A busy node gives up a shard only if that spares it a clearGain-th of its load.
-	clearGain = 6
+	// A busy node gives a shard only to one that will still have a margin-th less load.
+	margin = 6
 )
 
 // Leaders returns who should lead each shard that has a leader. It starts from
@@ -137,19 +137,16 @@ func (s seating) relief() []handover {
 	return nil
 }
 
-// chain looks for the shortest chain of handovers that leaves every node on it with
+// chain looks for the shortest chain of handovers that leaves every other node on it with
 // clearly less than the first has now. It returns the last handover first, so that a
 // node has made room before it is given more.
 func (s seating) chain(busy string) (chain []handover) {
-	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led(busy)))/clearGain
+	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led(busy)))/margin
 	via := map[string]ids.Shard{} // the shard that each node on a chain would take over
 	for queue := []string{busy}; len(queue) > 0; queue = queue[1:] {
-		from, load := queue[0], s.load[queue[0]]
-		if from != busy {
-			load += s.weight[via[from]]
-		}
+		from := queue[0]
 		for _, shard := range s.movable(from) {
-			if load-s.weight[shard] >= limit {
+			if from != busy && s.load[from]+s.weight[via[from]]-s.weight[shard] >= limit {
 				continue
 			}
 			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {

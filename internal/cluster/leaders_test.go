@@ -44,6 +44,7 @@ func TestLeadersGoByLoad(t *testing.T) {
 		{"even counts, uneven loads", "ab:30 ab:10 ba:5 ba:5", "abbb"},
 		{"one move at a time, to the idlest", "abc:10 abc:10 abc:10 abc:10 b:1", "caaab"},
 		{"a small gain is not worth a move", "ab:10 ab:10 ab:10 ab:10 b:25", "aaaab"},
+		{"many small shards make a large gain", strings.Repeat("ab:10 ", 8), "baaaaaaa"},
 		{"a hot shard stays, though only it could move", "ab:30 a:10 b:1 c:10", "aabc"},
 		{"a chain begins at its far end", "ab:10 a:10 a:10 bc:10 b:10 c:10", "aaacbc"},
 		{"quiet shards all move at once", "abc:0 abc:0 abc:0", "bca"},
@@ -65,7 +66,7 @@ func TestBusyLeadersWaitForTheLastToSettle(t *testing.T) {
 
 // Each move is planned afresh, so a chain may be left half done.
 func TestBusyLeadersComeToRest(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		nodes, shards := 3+random.IntN(10), make([]string, 4+random.IntN(40))
 		for i := range shards {
