@@ -30,7 +30,8 @@ func init() {
 at a fixed rate while the collector runs. Every answer is checked. It starts a
 cluster of its own unless --cluster names one. docs/workload.md has the method.
 
-It fails if a promise was broken. A rate that was not held is only a result.`,
+It fails if a promise was broken, or a process that it started has crashed.
+A rate that was not held is only a result.`,
 		Example: `  tidemark bench --rate 1000 --layers 1000000 --duration 2m --json
   tidemark bench --layers 20000000 --find-capacity
   tidemark bench --cluster c.json --rate 80000 --part 2/8 --start-at 2027-01-04T12:00:00Z --out 2.json`,
@@ -161,7 +162,7 @@ func (f *benchFlags) report(cmd *cobra.Command, record *bench.Record) (err error
 		err = record.SaveSeries(f.series)
 	}
 	if n := record.Result.Violations; err == nil && n > 0 {
-		err = fmt.Errorf("%d answers broke a promise; the first few are described above", n)
+		err = fmt.Errorf("%d violations; the first few are described above", n)
 	}
 	return err
 }

@@ -1,18 +1,24 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/bench/forest"
 	"github.com/tidemark/tidemark/internal/bench/worker"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // small is the standard workload, shrunk until all of it happens within seconds.
@@ -63,6 +69,41 @@ func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	} {
 		if figure <= 0 {
 			t.Errorf("it saw no %s", name)
+		}
+	}
+}
+
+func TestACrashIsAViolationAndARunWithoutGarbageIsNotHeld(t *testing.T) {
+	t.Parallel()
+	o := small(t)
+	o.Local.Shards, o.Duration, o.Workload.PinShare = 1, time.Second, 1
+	o.Scenario = func(_ context.Context, t *target) (event, error) {
+		return func(context.Context) (any, error) {
+			node := t.own.Nodes()[2]
+			err := syscall.Kill(node.PID(), syscall.SIGKILL)
+			<-node.Done()
+			return nil, err
+		}, nil
+	}
+	r := mustRun(t, o).Result
+	if r.Held || r.Violations != 1 || !strings.Contains(strings.Join(r.Notes, ""), "node3 ended") || !slices.Contains(r.NotHeld, "no reclamation was seen") {
+		t.Errorf("got %+v", r)
+	}
+}
+
+// A monotone bucket says the same of every object.
+type monotone struct {
+	store.Bucket
+	answer error
+}
+
+func (m monotone) Verify(context.Context, string, int64, [32]byte) error { return m.answer }
+
+func TestOnlyAMissingObjectIsGone(t *testing.T) {
+	for _, answer := range []error{nil, store.ErrMissing, store.ErrMismatch, context.DeadlineExceeded} {
+		g := grove{buckets: []store.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
+		if err := g.expectGone(t.Context()); (err == nil) != errors.Is(answer, store.ErrMissing) {
+			t.Errorf("the store said %v, and the check %v", answer, err)
 		}
 	}
 }

@@ -185,6 +185,6 @@ func Merge(paths []string) (*Record, error) {
 		seen[part.Part] = true
 	}
 	sum.Part, sum.Parts = 1, 1
-	sum.Result.Verdict = sum.Timeline.Judge(sum.Result.Rate, sum.Span, sum.Result.Collector)
+	sum.Result.Verdict = sum.Timeline.Conclude(sum.Result.Rate, sum.Span, sum.Result.Collector)
 	return sum, nil
 }

@@ -88,7 +88,9 @@ func (r *run) measure(record *Record, event event) (err error) {
 		return err
 	}
 	record.Epoch, record.Timeline = r.fleet.epoch, r.fleet.timeline
-	record.Result.Notes = r.fleet.notes
+	crashes := r.crashes()
+	record.Timeline.At(record.Seconds).Counts[score.Violations] += int64(len(crashes))
+	record.Result.Notes = append(crashes, r.fleet.notes...)
 	r.conclude(record, steps)
 	return nil
 }
@@ -127,7 +129,7 @@ func (r *run) conclude(record *Record, steps []step) {
 	if r.FindCapacity {
 		result.Search = &Search{}
 		for _, s := range steps {
-			v := r.fleet.judge(s.rate, s.span)
+			v := r.verdict(s)
 			result.Steps = append(result.Steps, Step{
 				Rate: v.Rate, Seconds: v.Seconds, Long: s.long, Held: v.Held, NotHeld: v.NotHeld,
 				References: v.References, PinP99: v.PinP99, AddP99: v.AddP99,
@@ -143,8 +145,16 @@ func (r *run) conclude(record *Record, steps []step) {
 		}
 	}
 	record.Span = headline.span
-	result.Verdict = r.fleet.judge(headline.rate, headline.span)
+	result.Verdict = r.verdict(headline)
 	result.Catalog, result.Cost = headline.before.catalogUntil(headline.after), r.cost(headline)
+}
+
+// verdict is the last word on a step. A short one may end before any garbage is made.
+func (r *run) verdict(s step) score.Verdict {
+	if !s.long {
+		return r.fleet.judge(s.rate, s.span)
+	}
+	return r.fleet.timeline.Conclude(s.rate, s.span, r.Workload.Collector)
 }
 
 func brief(v score.Verdict) string {

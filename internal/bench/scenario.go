@@ -201,8 +201,10 @@ func (g *grove) expectGone(ctx context.Context) error {
 	n := min(100, len(g.chains))
 	return worker.Each(ctx, n, 4, func(ctx context.Context, i int) error {
 		for _, l := range g.chains[i*len(g.chains)/n] {
-			if g.look(ctx, l) == nil {
+			if err := g.look(ctx, l); err == nil {
 				return fmt.Errorf("layer %s has outlived the root of its chain", l.ID)
+			} else if !errors.Is(err, store.ErrMissing) {
+				return fmt.Errorf("layer %s is not known to be gone: %w", l.ID, err)
 			}
 		}
 		return nil

@@ -95,8 +95,20 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 	return t.own.File(), nil
 }
 
-// close names the processes that ended by themselves, since that explains
-// whatever else went wrong. They do not fail the run.
+// crashes describes the processes of our own cluster that ended by themselves.
+func (t *target) crashes() (crashes []string) {
+	if t.own == nil {
+		return nil
+	}
+	for _, p := range t.own.Processes() {
+		for _, crash := range p.Crashes() {
+			crashes = append(crashes, fmt.Sprint("VIOLATION: ", crash))
+		}
+	}
+	return crashes
+}
+
+// close tells of crashes, since they explain whatever else went wrong.
 func (t *target) close() error {
 	var errs []error
 	if t.client != nil {
@@ -106,11 +118,9 @@ func (t *target) close() error {
 	}
 	if t.own != nil {
 		errs = append(errs, t.own.Close())
-		for _, p := range t.own.Processes() {
-			for _, crash := range p.Crashes() {
-				t.say("%s crashed: %v", p.Name, crash)
-			}
-		}
+	}
+	for _, crash := range t.crashes() {
+		t.say("%s", crash)
 	}
 	if t.scratch != "" {
 		errs = append(errs, os.RemoveAll(t.scratch))

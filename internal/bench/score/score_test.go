@@ -65,6 +65,20 @@ func TestEachLimitAloneFailsARate(t *testing.T) {
 	}
 }
 
+func TestReclamationMustHaveBeenSeen(t *testing.T) {
+	blind := healthy(func(_ int, t *Tally) { t.Times[Reclaim] = Histogram{} })
+	if v := blind.Conclude(1000, judged, true); v.Held {
+		t.Errorf("got %+v", v)
+	}
+	// A search goes on before the garbage of its last step has been timed.
+	if !blind.Judge(1000, judged, true).Held || !blind.Conclude(1000, judged, false).Held {
+		t.Error("samples were demanded too early, or with the collector off")
+	}
+	if v := healthy(func(int, *Tally) {}).Conclude(1000, judged, true); !v.Held {
+		t.Errorf("got %+v", v)
+	}
+}
+
 func TestTheWorstWindowShowsAStallThatTheWholeHides(t *testing.T) {
 	v := healthy(func(second int, t *Tally) {
 		if second == 35 {

@@ -87,6 +87,16 @@ func (l Timeline) Judge(rate float64, s Span, collector bool) Verdict {
 	return v
 }
 
+// Conclude is Judge for a run that has ended. All the garbage that was watched has
+// been timed by then, so if there is none, reclamation was not shown to work.
+func (l Timeline) Conclude(rate float64, s Span, collector bool) Verdict {
+	v := l.Judge(rate, s, collector)
+	if collector && v.ReclaimSamples == 0 {
+		v.Held, v.NotHeld = false, append(v.NotHeld, "no reclamation was seen")
+	}
+	return v
+}
+
 func (l Timeline) measure(rate float64, s Span) Verdict {
 	t := l.Sum(s)
 	n, times := t.Counts, t.Times
