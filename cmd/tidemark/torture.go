@@ -24,7 +24,8 @@ func init() {
 		Long: `Torture starts a cluster behind proxies, plays hosts and users against it, and
 makes seeded, overlapping faults. Then it heals the cluster, audits it, and checks
 the record of all calls against docs/guarantees.md. DIR gets the record, the logs
-and a report. The exit code is 1 if a promise was broken.
+and a report. The exit code is 1 if a promise was broken, or if the run did not
+finish its audit or made none of its faults.
 
 With --cluster it makes no faults: you do, and you end them within --duration.
 That cluster must be new and have no other users, because the audit DELETES ALL
@@ -39,7 +40,7 @@ The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if judge != "" {
-				verdict, err := torture.Judge(judge, nil)
+				verdict, err := torture.Judge(judge)
 				return reportTorture(cmd, judge, verdict, err)
 			}
 			if err := completeTorture(cmd, &o, given); err != nil {

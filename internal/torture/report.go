@@ -3,6 +3,7 @@ package torture
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -22,14 +23,15 @@ const (
 )
 
 // Judge checks the record in a run's directory, and writes the report beside
-// it. trouble is what kept the run from finishing, if anything did.
-func Judge(dir string, trouble error) (checker.Verdict, error) {
+// it. It also returns an error if the run did not do all that it was meant to.
+func Judge(dir string) (checker.Verdict, error) {
 	record := filepath.Join(dir, historyName)
 	v, err := checker.Check(record)
 	if err != nil {
 		return v, err
 	}
 	var text bytes.Buffer
+	trouble := shortfall(v)
 	if trouble != nil {
 		fmt.Fprintf(&text, "THE RUN DID NOT FINISH: %v\n", trouble)
 	}
@@ -44,7 +46,24 @@ func Judge(dir string, trouble error) (checker.Verdict, error) {
 	for _, f := range v.Faults {
 		fmt.Fprintf(&text, "%7.1fs to %7.1fs  %-20s %s\n", f.Start.Seconds(), f.End.Seconds(), f.Name, f.Detail)
 	}
-	return v, os.WriteFile(filepath.Join(dir, ReportName), text.Bytes(), 0o644)
+	return v, errors.Join(trouble, os.WriteFile(filepath.Join(dir, ReportName), text.Bytes(), 0o644))
+}
+
+// shortfall says why a run must not pass, even with no violations.
+func shortfall(v checker.Verdict) error {
+	switch {
+	case v.End.Op == "":
+		return errors.New("its record has no end")
+	case v.End.Result != history.OK:
+		return errors.New(v.End.Detail)
+	case len(v.Violations) > 0:
+		return nil // a cluster that does not recover gets no audit
+	case v.Results[history.Inspection] == nil:
+		return errors.New("it never reached its audit")
+	case v.Setting.Storms && len(v.Faults) == 0:
+		return errors.New("it made no faults; give it more time, or kinds of fault that can happen in this cluster")
+	}
+	return nil
 }
 
 // Summary returns a verdict in one line.
@@ -95,7 +114,7 @@ func writeCounts(text *bytes.Buffer, v checker.Verdict) {
 	fmt.Fprintf(text, "\nWHAT HAPPENED\n%d layers: %d on another shard than their parent, %d uploaded after their deletion\n", v.Layers, v.Linked, v.Strays)
 	fmt.Fprintf(text, "the latest retry that got its outcome came after %v\n", v.LatestRetry.Round(time.Second))
 	for _, op := range slices.Sorted(maps.Keys(v.Results)) {
-		if op == history.Begin || op == history.Decoy || op == history.Bucket || op == history.Fault {
+		if op == history.Begin || op == history.End || op == history.Decoy || op == history.Bucket || op == history.Fault {
 			continue
 		}
 		fmt.Fprintf(text, "%-15s", op)

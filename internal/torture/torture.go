@@ -9,6 +9,7 @@ package torture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type Options struct {
 	FullMarkOnly, Secure  bool
 	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
 	RebuildKiB int
+
+	storms bool // the script is the injector's
 }
 
 // Defaults returns the options of an ordinary run, without a seed or a directory.
@@ -93,8 +96,9 @@ type script func(context.Context, *run) (bool, error)
 // Run makes a run, has it judged and writes the report. An error means that
 // the test could not be carried out; broken promises are in the verdict.
 func Run(ctx context.Context, o Options) (checker.Verdict, error) {
+	o.storms = o.Given == nil
 	return play(ctx, o, func(ctx context.Context, r *run) (bool, error) {
-		if r.Given == nil {
+		if r.storms {
 			return r.injector.Run(ctx, r.Duration)
 		}
 		clock.Sleep(ctx, r.Duration)
@@ -113,9 +117,15 @@ func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err erro
 	if err = r.start(ctx); err == nil {
 		err = r.torment(ctx, s)
 	}
-	err = errors.Join(err, r.stop(), r.record.Close(), ctx.Err())
-	verdict, unjudged := Judge(o.Dir, err)
-	return verdict, errors.Join(err, unjudged)
+	end := history.Event{Op: history.End, Result: history.OK}
+	if err = errors.Join(err, r.stop(), ctx.Err()); err != nil {
+		end.Result, end.Detail = history.Failed, err.Error()
+	}
+	end.Start = r.record.Now()
+	r.record.Add(end)
+	err = errors.Join(err, r.record.Close())
+	verdict, unfit := Judge(o.Dir)
+	return verdict, cmp.Or(err, unfit)
 }
 
 func (r *run) start(ctx context.Context) (err error) {
@@ -132,7 +142,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		file = new(r.cluster.File())
 	}
 	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(), Credential: r.admin,
-		Setting: history.Setting{TokenWindow: r.TokenWindow, StoreWatched: r.Given == nil, Command: r.command()}}
+		Setting: history.Setting{TokenWindow: r.TokenWindow, StoreWatched: r.Given == nil, Storms: r.storms, Command: r.command()}}
 	for _, s := range file.Stores() {
 		users.Stores = append(users.Stores, s.Store)
 	}

@@ -54,6 +54,7 @@ type Verdict struct {
 	// Results counts the events by kind and result.
 	Results map[history.Op]map[string]int
 	Faults  []history.Event
+	End     history.Event // or zero, if the record has none
 	// Attempts counts the calls sent, and Acknowledged those that succeeded.
 	Attempts, Acknowledged int
 	// Histories counts the objects whose history Porcupine checked.
@@ -116,6 +117,8 @@ func (c *checker) add(e *history.Event) {
 	switch e.Op {
 	case history.Begin:
 		c.Setting = *e.Setting
+	case history.End:
+		c.End = *e
 	case history.Fault:
 		c.Faults = append(c.Faults, *e)
 	case history.Pin, history.AddLayers, history.Publish:

@@ -48,6 +48,8 @@ const (
 const (
 	// Begin is the first event, and has the Setting.
 	Begin Op = "begin"
+	// End is the last. If it failed, Detail is what kept the run from finishing.
+	End   Op = "end"
 	Fault Op = "fault"
 	// Exit is a process that ended although the test did not kill it.
 	Exit Op = "exit"
@@ -121,6 +123,8 @@ type Setting struct {
 	TokenWindow time.Duration `json:"token_window"`
 	// StoreWatched says that the record has every DELETE.
 	StoreWatched bool `json:"store_watched"`
+	// Storms says that the run was to make faults at random.
+	Storms bool `json:"storms"`
 }
 
 // A Thing is a hold, a snapshot or a holder, as a reply described it.
