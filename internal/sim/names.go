@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -12,7 +13,13 @@ import (
 type naming struct {
 	req     *api.SetNameRequest
 	outcome string // the reason that it was refused, or what it replaced
+
+	// It takes effect between these two, unless it is refused.
+	arrived, done moment
+	refused       bool
 }
+
+var names = []string{"a:latest", "b:latest", "c:latest"}
 
 // rename points a name at a snapshot, often just as that is being deleted, and
 // then deletes what the name pointed to.
@@ -21,7 +28,7 @@ func (w *world) rename() {
 	if to == nil {
 		return
 	}
-	name := oneOf(w, "a:latest", "b:latest", "c:latest")
+	name := oneOf(w, names...)
 	old := w.oracle.lastNamed[name]
 	if w.chance(0.6) {
 		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
@@ -59,6 +66,7 @@ func (w *world) newNaming(name string, to *ref) *naming {
 
 func (w *world) setName(s *naming) errand {
 	return errand{0, saying("SetName %s %s to %q", s.req.Token, s.req.Name, s.req.Snapshot), func(n *node, asked moment) error {
+		w.note(&s.arrived)
 		reply, err := n.SetName(context.Background(), s.req)
 		reason := reasonOf(err)
 		switch {
@@ -76,17 +84,58 @@ func (w *world) setName(s *naming) errand {
 		if s.outcome != "" && s.outcome != outcome {
 			w.failf("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
 		}
-		s.outcome = outcome
+		if s.outcome, s.refused = outcome, err != nil; err == nil && s.done == 0 {
+			w.oracle.named(s.req.Name, reply.Previous, s.arrived, s)
+			w.note(&s.done)
+		}
 		return err
 	}}
 }
 
-// getName checks I11.
+// named checks what a call that arrived at asked has found a name to point to, which
+// is "" for nothing. Some naming, other than the call itself, must have asked for
+// that, and must not have been replaced for certain.
+func (o *oracle) named(name, to string, asked moment, call *naming) {
+	var latest moment // the last arrival among the namings that were done by then
+	for _, s := range o.namings {
+		if s.req.Name == name && s.done.before(asked) {
+			latest = max(latest, s.arrived)
+		}
+	}
+	explains := func(s *naming) bool {
+		return s != call && s.req.Name == name && s.req.Snapshot == to && s.arrived != 0 && !s.refused && !s.done.before(latest)
+	}
+	switch {
+	case to == "" && latest == 0, slices.ContainsFunc(o.namings, explains):
+	case to == "":
+		o.w.failf("name lost: %s points to nothing, and nobody has removed it since it was set", name)
+	default:
+		o.w.failf("wrong name: %s points to %s, which it was never set to, or has been moved from", name, to)
+	}
+}
+
+// listed checks a listing of all names.
+func (o *oracle) listed(told []*api.Name, asked moment) {
+	to := map[string]string{}
+	for _, n := range told {
+		to[n.Name] = n.Snapshot
+	}
+	for _, name := range names {
+		o.named(name, to[name], asked, nil)
+	}
+}
+
+// getName checks the answer, and I11.
 func (w *world) getName(name string) errand {
 	return errand{0, saying("GetName %s", name), func(n *node, asked moment) error {
 		reply, err := n.GetName(context.Background(), &api.GetNameRequest{Name: name})
-		if reasonOf(err) != api.NotFound && w.expect("GetName", err) && w.oracle.refNames[reply.Snapshot].ended.before(asked) {
-			w.failf("dangling name: %s points to %s, which is deleted", name, reply.Snapshot)
+		if reasonOf(err) == api.NotFound {
+			w.oracle.named(name, "", asked, nil)
+		} else if w.expect("GetName", err) {
+			if w.oracle.refNames[reply.Snapshot].ended.before(asked) {
+				w.failf("dangling name: %s points to %s, which is deleted", name, reply.Snapshot)
+			}
+			w.oracle.named(name, reply.Snapshot, asked, nil)
 		}
 		return err
 	}}
@@ -99,22 +148,23 @@ func (w *world) removeNames() {
 		return
 	}
 	w.eventually(func() string {
-		var names []*api.Name
-		w.insist(errand{0, saying("ListNames"), func(n *node, _ moment) error {
+		var listed []*api.Name
+		w.insist(errand{0, saying("ListNames"), func(n *node, asked moment) error {
 			reply, err := n.ListNames(context.Background(), &api.ListNamesRequest{})
 			if err == nil {
-				names = reply.Names
+				listed = reply.Names
+				w.oracle.listed(listed, asked)
 			}
 			return err
 		}})
-		for _, n := range names {
+		for _, n := range listed {
 			w.insist(w.getSnapshot(w.oracle.refNames[n.Snapshot]))
 			w.insist(w.getName(n.Name))
 			// A token may expire on its way, so each try has a new one.
 			w.once(w.setName(w.newNaming(n.Name, nil)))
 		}
-		if len(names) > 0 {
-			return "no progress: " + names[0].Name + " cannot be removed"
+		if len(listed) > 0 {
+			return "no progress: " + listed[0].Name + " cannot be removed"
 		}
 		return ""
 	})
