@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -116,7 +115,7 @@ func (j *job) openAll(files []File) (inputs []layer.Input, unchanged func() erro
 		if !info.Mode().IsRegular() {
 			return nil, nil, fmt.Errorf("%s is not a regular file", f.Path)
 		}
-		extents, err := extentsOf(file, info, f.Diff)
+		extents, err := extentsOf(file, info.Size(), f.Diff)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -139,12 +138,7 @@ func (j *job) openAll(files []File) (inputs []layer.Input, unchanged func() erro
 
 // extentsOf asks the file system where a file has data. Its holes become
 // zeros, unless it is a diff.
-func extentsOf(file *os.File, info fs.FileInfo, diff bool) (extents []layer.Extent, err error) {
-	size := info.Size()
-	// Seeking a hole can walk every page. One that is missed here is read, and found to be zeros.
-	if size > 0 && !diff && info.Sys().(*syscall.Stat_t).Blocks*512 >= size {
-		return []layer.Extent{{Length: size}}, nil
-	}
+func extentsOf(file *os.File, size int64, diff bool) (extents []layer.Extent, err error) {
 	for at := int64(0); at < size; {
 		start, end, err := nextData(file, at, size)
 		if err != nil {

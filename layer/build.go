@@ -111,8 +111,8 @@ func (c *crew) hire(n int) error {
 
 // pack has a file's shares packed in parallel, and returns the results in order.
 func (c *crew) pack(ctx context.Context, in *Input, progress func(int64)) ([]packer, error) {
-	shares := shares(in.Extents)
-	busy := max(1, min(cores(), len(shares)))
+	todo := shares(in.Extents)
+	busy := max(1, min(cores(), len(todo)))
 	if err := c.hire(busy); err != nil {
 		return nil, err
 	}
@@ -120,18 +120,18 @@ func (c *crew) pack(ctx context.Context, in *Input, progress func(int64)) ([]pac
 	if err != nil {
 		return nil, err
 	}
-	packers := make([]packer, len(shares))
+	packers := make([]packer, len(todo))
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range c.workers[:busy] {
 		group.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(taken.Add(1)) - 1
-				if i >= len(shares) {
+				if i >= len(todo) {
 					return nil
 				}
 				packers[i] = packer{in: in, base: base, progress: progress}
-				if err := packers[i].run(shares[i], w); err != nil {
+				if err := packers[i].run(todo[i], w); err != nil {
 					return err
 				}
 			}
