@@ -70,6 +70,12 @@ Two weak spots were found by reading, and are not fixed:
 - A forged holder ID with the number 0 is refused, but skips the check for tokens from the future. Its
   refusal's record stays until the horizon passes that token.
 
+## A mutant that rested on luck
+
+Few schedules catch `alarmWithoutRecheck`. When 51a2730 changed how children are
+forwarded, the first such seed moved from 843 to 2594, and the mutant survived the 2,000 seeds of `make mutants`.
+The 5,000 of `make test` still catch it. It now has a test of its own, which stages the race.
+
 ## What it leaves out
 
 `arbiter.Loop`, `store.Layers`, routing, the real engine and the SDK; filler, dry runs, presigning and

@@ -38,6 +38,8 @@ func (*littered) List(context.Context, ids.Layer, int) ([]store.Listed, bool, er
 
 func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true, nil }
 
+func (*littered) Verify(context.Context, []catalog.Layer) (catalog.Verdicts, error) { return nil, nil }
+
 func (l *littered) AbortUploads(_ context.Context, _ ids.Shard, abandoned func(ids.Layer) (bool, error)) (err error) {
 	l.aborted, err = abandoned(ids.Layer{Serial: 2})
 	return err
@@ -73,6 +75,23 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 		must(t, c.do(t.Context(), (*catalog.Tx).Resume))
 		if len(c.Arbiter.Committed().Doomed(catalog.From(0), 1)) > 0 || c.Store.(*littered).aborted {
 			t.Errorf("%s has condemned a layer, or aborted an upload", name)
+		}
+	}
+}
+
+// The store denies a layer that was sealed when it was read. A sweeper may have got there in between.
+func TestOnlyALayerThatIsStillSealedRaisesTheAlarm(t *testing.T) {
+	for _, condemned := range []bool{false, true} {
+		c := withGarbage(t, nil)
+		view := c.Arbiter.Committed()
+		read, _ := view.Layers(0, 1)
+		if condemned {
+			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(catalog.From(0), 1)) }))
+		}
+		lost, err := (&walk{Collector: c}).confirmLost(t.Context(), read)
+		must(t, err)
+		if paused := view.State().Paused != ""; paused == condemned || paused != (len(lost) == 1) {
+			t.Errorf("condemned is %v and paused is %v, with %v lost", condemned, paused, lost)
 		}
 	}
 }
