@@ -65,7 +65,8 @@ memory, at a load average of 28, alternately:
 At a load of over 40, three earlier pairs took 6.8, 1.7 and 2.4 s against 2.1, 1.5 and 4.0. On a quiet machine the push has
 [112% of a plain copy](../docs/results/files.md). It needs 14 CPU-seconds, half of them in zstd and a fifth in SHA-256, so it
 will miss on a few cores. A faster compressor would change the format and store more, and was not tried. Noise hardly uses
-scratch files and gains nothing: it is packed and hashed, and then uploaded whole.
+scratch files and gains nothing: it is packed and hashed, and then uploaded whole
+([later work on that](push-speed.md)).
 
 zstd's fastest level stores data without repeats as it is, even hex digits. A test that counted on those shrinking showed it.
 
