@@ -56,4 +56,59 @@ shares its outcome (`TestASecondRebuildOfOneReplicaWaitsForTheFirst`). With that
 re-election, so it ends only when another replica leads, or after 5 s with no leader.
 
 With these fixes (8e9ec33) `make torture-9` broke no promise in 127 faults and 100 rebuilds. Its logs still had that refusal
-nine times, which I have not looked into.
+nine times.
+
+Later I traced the two in a run of four minutes. Each came about a second after a partition that silently cut the old leader from the
+receiver. That leader's rebuild holds the place until it hears of its successor, or has been silent for 5 s. So the refusal is right, and costs
+a rebuild 5 s at most. I left it.
+
+## A rebuild near the peak
+
+At cc98723, on twelve machines at five sixths of their capacity, replacing a dead one took the hottest shard over 5 s for 23 s
+([slow-machines.md](slow-machines.md)). The logs pointed at leaders that moved. A profile here, with those moves gone, showed more: the rebuilds took 30%
+of all the nodes' CPU time, and nearly three quarters of that on the receivers.
+
+| Cause | Now |
+|---|---|
+| Each new replica changed its shard's leader | It [needs no change](start-gate.md#a-new-replica-needs-no-change-of-leader). |
+| More leaders then moved for balance, by count, all at once | By load and one at a time. A hot shard stays. See below. |
+| The receiver put sorted rows through its buffer, a flush and compactions, in a hurry | It writes the last level's files itself. That had cost 2.7 times the sender's CPU time, and now costs 0.9. |
+| Rebuilds ran at 48 MiB/s whatever callers felt | 12 MiB/s for a node, in and out together, while its commits take over 10 ms. |
+| For a follower that catches up, a leader read its log for 10 ms, twice for each commit | It reads for a fifth of the time since its last read, and eight entries at least. |
+| For half a second after a promotion, with the dead voter still listed, each commit needed all three others | The removal follows within 0.1 s. |
+
+The last two are by reading, and were not measured apart. **Not built:** a follower as the sender. Every node leads some shard, so that would only move the cost, and the follower
+would have to agree with the leader on how much log to keep.
+
+### Measured
+
+Six nodes on two cores each, files in memory, 12 shards, 20 million rows (nearly all filler), `cache_mib` 256, `replace_after` 15 s. At 15,000 references a second with 95% pins, one node is killed: another one
+in each pair of runs. The two commits alternated. The figures are of each second's pin p99, in ms, from the first replica's adding to the sixth removal.
+
+| | 51a2730 | eed1298 | eed1298 with no slowing (two runs, afterwards) |
+|---|--:|--:|--:|
+| The median second, before the rebuild | 23, 19, 30 | 31, 20, 18 | 17, 25 |
+| The median second, during it | 68, 74, 67 | 26, 23, 23 | 33, 28 |
+| The worst second | 237, 174, 332 | 108, 47, 110 | 52, 62 |
+| Seconds over 50 ms | 12 of 17, 12 of 15, 12 of 15 | 4 of 25, 0 of 29, 5 of 29 | 2 of 15, 2 of 15 |
+| Leaders moved | 7, 9, 8 | 0, 0, 0 | 0, 0 |
+| It took, in s | 14, 13, 13 | 23, 26, 27 | 13, 13 |
+
+No run had a miss or a violation. The machine was shared, and the generator had four cores: up to 3 seconds of 15 were over 50 ms with no fault at all.
+At 18,000 a second, with the generator's collector set to run rarely, its own stalls of 400 ms drowned the rest (median seconds of 69 and 37 ms).
+
+**Slowing is a trade, and these runs hardly justify it.** It took 5 ms off the median second, and doubled the time with two copies. I kept it because there was
+no disk here, and a real rebuild reads and writes its whole shard on the disks that commits wait for. That is a guess. Its cost grows: where commits always take over 10 ms,
+1.2 GB take 100 s, and longer if a node is in several rebuilds. Catching up can then outlast the minute for which the log was kept, so now the log is kept until it has.
+
+Nor did the shards differ in load here, by more than a third. So this shows nothing about a hot shard, or about rows that do not fit in memory.
+
+### Leaders by load
+
+A shard's load is how fast its log grows, averaged over 10 s. Followers know that too, so it outlasts a change of leader. It misses what costs
+no log, such as reading cold chains, and the work of following. The search is the old one for chains of handovers, with weights. A shard below 64 KiB/s, about 250 references
+a second, counts as that much, so a quiet cluster is evened out by count as before.
+
+My first rule against flapping was that a move must take a sixth off the busy node. A node that led eight equal shards then never gave one to a node that led none.
+It is in eed1298, and no test or run had that many. Now the margin is on the taker, which must stay a sixth below where the giver was. `TestBusyLeadersComeToRest` checks on random clusters that
+the moves end, and that none raises the peak. Whether this adds capacity is unmeasured.

@@ -44,4 +44,4 @@ not by load.
 **A rebuild near the peak still hurts.** At 50,000 a second, replacing a dead machine's replicas took the hottest shard over
 5 s for 23 s, and the others to a few hundred ms for some seconds. The logs show why. A new replica passes the start gate by making its shard change leader, so six shards moved at
 once, and more followed for balance. The hottest landed on a node with none of its rows in memory, which also had to send the rebuild.
-To try: admit a replica whose ID is new with no change of leader (the model must check that first), and let a follower send the rows.
+[rebuilds.md](rebuilds.md#a-rebuild-near-the-peak) has what was done about it, and about leaders by load.

@@ -66,7 +66,7 @@ func (v View) seating() seating {
 		s.load[url] += s.weight[shard]
 		if !v.willing(url) && len(s.fit[shard]) > 0 {
 			leaving = append(leaving, shard)
-		} else if v.catchingUp(shard) {
+		} else if v.CatchingUp(shard) {
 			s.fit[shard] = nil
 		}
 	}
@@ -77,9 +77,9 @@ func (v View) seating() seating {
 	return s
 }
 
-// catchingUp reports whether a replica may be in a rebuild, which another leader
+// CatchingUp reports whether a replica may be in a rebuild, which another leader
 // would have to begin again.
-func (v View) catchingUp(shard ids.Shard) bool {
+func (v View) CatchingUp(shard ids.Shard) bool {
 	for url, node := range v.Nodes {
 		if r := node.Hosted[shard]; node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID {
 			return true

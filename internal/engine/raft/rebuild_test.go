@@ -141,3 +141,15 @@ func TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader(t *testing.T) {
 		t.Errorf("it was let in again in term %d, whose leader remembers what it has forgotten", second)
 	}
 }
+
+func TestTheLogIsKeptUntilARebuiltReplicaHasCaughtUp(t *testing.T) {
+	var r retention
+	sent := time.Now()
+	r.lastSent.Store(&sent)
+	// Each step is two thirds of the grace. Once that has run out, lagging does not bring it back.
+	for i, step := range []struct{ catchingUp, want bool }{{true, true}, {true, true}, {false, true}, {false, false}, {true, false}} {
+		if got := r.rebuilding(sent.Add(time.Duration(i+1)*rebuildGrace*2/3), step.catchingUp); got != step.want {
+			t.Errorf("step %d: got %v", i, got)
+		}
+	}
+}

@@ -204,7 +204,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		}
 		r.k.dropAside()
 		r.audit.compare(view, r)
-		r.checkpoint()
+		r.checkpoint(view.CatchingUp(r.k.shard))
 		steward.work(view)
 	}
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// While a rebuild is sent, and for rebuildGrace after it, the log may grow to
-	// rebuildCheckpoints, so that the new replica can go on from its rows.
+	// From the start of a rebuild until rebuildGrace after its replica has caught up,
+	// the log may grow to rebuildCheckpoints, so that it can go on from its rows.
 	rebuildGrace       = time.Minute
 	rebuildCheckpoints = 128
 	// A sender that knows of no leader goes on for this long, as it may be elected again.
@@ -30,10 +30,24 @@ type retention struct {
 	pending *dragonboat.RequestState
 }
 
+// rebuilding reports whether a rebuilt replica may still need the log. After a long
+// rebuild, catching up can take longer than the grace, so it renews that.
+func (t *retention) rebuilding(now time.Time, catchingUp bool) bool {
+	last := t.lastSent.Load()
+	if last == nil || now.Sub(*last) >= rebuildGrace {
+		return t.sending.Load() > 0
+	}
+	if catchingUp {
+		t.lastSent.CompareAndSwap(last, &now)
+	}
+	return true
+}
+
 // checkpoint makes the rows durable once the log has grown enough, and drops
 // the oldest part of the log.
-func (r *replica) checkpoint() {
+func (r *replica) checkpoint(catchingUp bool) {
 	t, tuning := &r.retention, r.k.e.tuning
+	rebuilding := t.rebuilding(time.Now(), catchingUp)
 	if t.pending != nil {
 		select {
 		case <-t.pending.ResultC():
@@ -43,7 +57,7 @@ func (r *replica) checkpoint() {
 		}
 	}
 	keep := tuning.keptCheckpoints
-	if last := t.lastSent.Load(); t.sending.Load() > 0 || last != nil && time.Since(*last) < rebuildGrace {
+	if rebuilding {
 		keep = rebuildCheckpoints
 	}
 	if r.k.e.room.Load() != ample {
