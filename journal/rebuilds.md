@@ -58,9 +58,9 @@ re-election, so it ends only when another replica leads, or after 5 s with no le
 With these fixes (8e9ec33) `make torture-9` broke no promise in 127 faults and 100 rebuilds. Its logs still had that refusal
 nine times.
 
-Later I traced the two in a run of four minutes. Each came about a second after a partition that silently cut the old leader from the
-receiver. That leader's rebuild holds the place until it hears of its successor, or has been silent for 5 s. So the refusal is right, and costs
-a rebuild 5 s at most. I left it.
+Later I traced the ten in two more runs. Seven came within 2 s of the sender being frozen, or silently cut from the receiver. The other three
+came as the leader changed, and the earlier rebuild ended within seconds. An old leader's rebuild holds the place until it hears of its successor, or has been
+silent for 5 s. So the refusal is right, and only delays the next rebuild by that long. I left it.
 
 ## A rebuild near the peak
 
