@@ -3,9 +3,12 @@ package client_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -212,6 +215,33 @@ func TestStalledCallsAreBoundedAndHoldUpNoOthers(t *testing.T) {
 	if stalled != bound {
 		t.Fatalf("%d calls were under way at once", stalled)
 	}
+}
+
+func TestCallsThatMeetOverloadAreNotPassedByNewerOnes(t *testing.T) {
+	f, c, _ := start(t)
+	tried := map[string]bool{}
+	f.inject(func(r request) bool {
+		if r.name != "Publish" {
+			return false
+		}
+		body, _ := io.ReadAll(r.r.Body)
+		f.with(func() { tried[string(body)] = true })
+		return r.refuse(api.Overloaded)
+	})
+	const calls, bound = 600, 512
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	for i := range calls {
+		group.Go(func() { _, _ = c.Raw().Publish(ctx, &api.PublishRequest{Head: "l0-fake", Token: strconv.Itoa(i)}) })
+	}
+	eventually(t, "each has been refused a few times", func() bool { return f.count("Publish") >= 3*calls })
+	f.with(func() {
+		if len(tried) > bound {
+			t.Errorf("%d calls have had a turn", len(tried))
+		}
+	})
 }
 
 func TestCheckIsNeverCutShort(t *testing.T) {

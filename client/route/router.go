@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
@@ -27,11 +26,6 @@ import (
 
 // ErrClosed is the cause of a call that came after Close or was cut short by it.
 var ErrClosed = errors.New("the client is closed")
-
-// laneWidth bounds the attempts under way for one target. Each takes a
-// connection, so without it a short stall would use up the host's ports. The
-// bound is not for each node, because then one shard could hold up the others.
-const laneWidth = 512
 
 // A Router is a client of both services. It is safe for concurrent use.
 type Router struct {
@@ -65,7 +59,6 @@ type attempt struct {
 	context.Context
 	cancel context.CancelCauseFunc
 	entry  *list.Element
-	lane   *semaphore.Weighted
 
 	target
 	node     *node
@@ -164,8 +157,12 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 	var pause backoff.Backoff
 	var failed *node
 	var last error
-	patience := firstPatience
+	patience, room := firstPatience, place{lane: r.lane(to)}
+	defer room.leave()
 	for {
+		if err := room.take(ctx); err != nil {
+			return nil, unanswered(err, last)
+		}
 		a, err := r.begin(ctx, to, failed, patience)
 		if err != nil {
 			return nil, unanswered(err, last)
@@ -190,9 +187,13 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 		if cut == errOverdue {
 			patience *= 2
 		}
-		// An overloaded leader is still the leader; a detour only adds work.
-		if failed = a.node; refused != nil && refused.Reason == api.Overloaded {
+		// An overloaded leader is still the leader; a detour only adds work. And
+		// the call keeps its place, or newer ones would pass it for as long as that lasts.
+		if refused != nil && refused.Reason == api.Overloaded {
 			failed = nil
+		} else {
+			failed = a.node
+			room.leave()
 		}
 		if err := pause.Wait(ctx); err != nil {
 			return nil, unanswered(err, last)
@@ -200,21 +201,12 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 	}
 }
 
-// begin waits for room in the target's lane, picks a node, and shows the
-// attempt to the watch.
+// begin picks a node, and shows the attempt to the watch.
 func (r *Router) begin(ctx context.Context, to target, failed *node, patience time.Duration) (*attempt, error) {
-	lane, found := r.lanes.Load(to)
-	if !found {
-		lane, _ = r.lanes.LoadOrStore(to, semaphore.NewWeighted(laneWidth))
-	}
-	a := &attempt{target: to, patience: patience, lane: lane.(*semaphore.Weighted)}
-	if err := a.lane.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
+	a := &attempt{target: to, patience: patience}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
-		a.lane.Release(1)
 		return nil, ErrClosed
 	}
 	a.Context, a.cancel = context.WithCancelCause(ctx)
@@ -230,7 +222,6 @@ func (r *Router) begin(ctx context.Context, to target, failed *node, patience ti
 // end learns what it can from an attempt.
 func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	a.cancel(nil)
-	defer a.lane.Release(1)
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
