@@ -111,3 +111,16 @@ gone from its next run with the shorter TCP timeout. But the 30-minute run at ba
 
 One stall is **unexplained**. At 38,000 a second on twelve 4-core machines (714df69), one leader stood still for 1.5 s and was deposed, 80 s after a restart, while probes on every machine saw no
 slow disk or clock. A second run with timers on the log and on applying did not show it.
+
+## The queue after a failover
+
+At d009461 the hottest of 24 shards had a new leader within a second of the kill, yet its slowest pin took 4.3 s. The slowest of each of four seconds ended at about the same moment, which is starvation
+and not a queue. The backlog overloaded the new leader, and the SDK sent each refused call to the back of its lane, behind newer ones. Now such a call keeps its place (d952e31).
+
+One shard on three 2-core nodes, 7,000 a second, the leader killed, alternately. The slowest pin took 2.3, 1.8 and 2.8 s before, and 1.5, 1.3 and 1.5 s after. **The run on separate machines was not repeated.**
+The price: adds that another shard refuses as overloaded keep their places too, in the lane of their parent's shard.
+
+## More on the stalls of 130, 260, 510 and 1,000 ms
+
+In two runs at d009461 with five and six generators, nearly all of these were seen by one generator, on many nodes at once, while it was not late and the others saw those shards answer in 20 ms. The times
+double. So they are between that machine and the nodes, and look like retransmissions; no packets were captured. Two stalls of 0.5 to 0.6 s were seen by every generator, each on one node's shards. **Those are unexplained.**

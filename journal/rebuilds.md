@@ -103,6 +103,15 @@ no disk here, and a real rebuild reads and writes its whole shard on the disks t
 
 Nor did the shards differ in load here, by more than a third. So this shows nothing about a hot shard, or about rows that do not fit in memory.
 
+### On separate machines
+
+At d009461 I repeated the run that had failed: 200 million rows, 24 shards, twelve 8-core machines, 50,000 a second. The leader of the hottest shard was killed. Its six replicas were
+rebuilt in 33 to 62 s, no leader moved meanwhile, and the worst 10 s had a p99 of 21 ms. But these machines also held 80,000, so it was 62% of their peak, and not five sixths.
+
+**At five sixths, with one shard for each machine, it fails, and not because of the rebuild** (12c5768; twelve 4-core machines, 43,000 of 52,000 a second). The dead machine's shard went whole to a node that
+already led one. That node served about 5,200 of the 7,200 a second that it was asked for, and both shards were over 5 s until the load ended, 75 s later. The other ten stayed well. No balancing can split a shard, so a node needs
+room for one more: with *k* shards a machine, a peak below *k*/(*k*+1) of capacity.
+
 ### Leaders by load
 
 A shard's load is how fast its log grows, averaged over 10 s. Followers know that too, so it outlasts a change of leader. It misses what costs

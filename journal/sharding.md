@@ -18,7 +18,8 @@ by family is even.
 
 - **Popular means eight children on this shard**, found by a bounded scan. It is a guess that was not
   tuned: low enough that a template spreads at once, high enough that a lineage with a few forks stays
-  together. A forwarded add costs two commits and a hop, and the first under a parent costs two more.
+  together. A forwarded add costs two commits and a hop, and the first under a parent costs two more. A busy
+  shard now [needs a reason](forwarding.md) to forward, for roots too.
 - **Every root is placed by its token's hash.** Leaving roots on the holder's home shard would save a
   commit, but one host that pushes all templates would fill one shard, and a new shard would get
   nothing from old holders.

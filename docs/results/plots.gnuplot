@@ -6,11 +6,13 @@ set output "rates.svg"
 set xlabel "references a second"
 set ylabel "p99 of the slower grant, ms"
 set logscale y
-set yrange [10:200]
-plot for [i=0:2] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title word("3 6 12", i+1)." machines", \
+set key top right
+set yrange [10:300]
+plot for [i=0:3] "rates.tsv" index i using 1:($2 > $3 ? $2 : $3) with linespoints title word("3 3 6 12", i+1)." machines", \
      50 with lines dashtype 2 linecolor "black" title "the limit"
 
 set output "200-million.svg"
+set key top left
 set xlabel "minutes: a node is killed at 14.0, one frozen at 19.5, one cut off at 21.2"
 set ylabel "pins in each second, ms"
 set yrange [1:10000]
@@ -22,12 +24,18 @@ set xlabel "seconds at 50,000 a second: frozen at 30, cut off at 69, killed at 1
 plot "faults.tsv" using 1:3 with lines title "p99", "" using 1:2 with lines title "median", \
      50 with lines dashtype 2 linecolor "black" notitle
 
+set output "rebuild.svg"
+set xlabel "seconds at 50,000 a second: killed at 71, rebuilt from 92 to 154"
+plot "rebuild.tsv" using 1:3 with lines title "p99", "" using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
 set output "machines.svg"
 unset logscale y
 set xlabel "catalog machines, 4 cores each"
 set ylabel "references a second"
 set xrange [0:13]
-set yrange [0:52000]
-plot "machines.tsv" using 1:2 with linespoints title "cc98723", \
+set yrange [0:62000]
+plot "machines.tsv" using 1:4 with linespoints title "12c5768", \
+     "" using 1:2 with linespoints title "cc98723", \
      "" using 1:3 with linespoints title "503ccc3", \
-     12500*x/3 with lines dashtype 2 linecolor "black" title "in proportion"
+     15125*x/3 with lines dashtype 2 linecolor "black" title "in proportion"
