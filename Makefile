@@ -28,8 +28,8 @@ demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM,
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores.
-test: system-packages lint model ## Run the linters, the models, 5,000 simulated schedules, the tests with the race detector, and a short torture and audit
-	go test ./internal/sim -run Schedules -schedules 5000
+test: system-packages lint model ## Run the linters, the models, 8,000 simulated schedules, the tests with the race detector, and a short torture and audit
+	go test ./internal/sim -run Schedules -schedules 8000
 	go test -race -count=1 -timeout 30m $$(go list ./... | grep -Ev '/(torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
 	go test -count=1 -run 'Test(Audit|MainJob|Trespass|EveryRule)' ./test/audit

@@ -244,6 +244,25 @@ func TestCallsThatMeetOverloadAreNotPassedByNewerOnes(t *testing.T) {
 	})
 }
 
+func TestOverloadHoldsUpNoHeartbeatOrFence(t *testing.T) {
+	f, c, _ := start(t)
+	f.inject(func(r request) bool { return r.name == "Pin" && r.refuse(api.Overloaded) })
+	const calls = 600
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	for range calls {
+		group.Go(func() {
+			_, _ = c.Raw().Pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: "s0-fake"}})
+		})
+	}
+	eventually(t, "the lane is full", func() bool { return f.count("Pin") >= 3*calls })
+	group.Go(func() { _, _ = c.Raw().Heartbeat(ctx, &api.HeartbeatRequest{}) })
+	group.Go(func() { _, _ = c.Raw().FenceHost(ctx, &api.FenceHostRequest{}) })
+	eventually(t, "both are sent", func() bool { return f.count("Heartbeat") > 0 && f.count("FenceHost") > 0 })
+}
+
 func TestCheckIsNeverCutShort(t *testing.T) {
 	t.Parallel()
 	f, c, _ := start(t)

@@ -118,7 +118,7 @@ At d009461 the hottest of 24 shards had a new leader within a second of the kill
 and not a queue. The backlog overloaded the new leader, and the SDK sent each refused call to the back of its lane, behind newer ones. Now such a call keeps its place (d952e31).
 
 One shard on three 2-core nodes, 7,000 a second, the leader killed, alternately. The slowest pin took 2.3, 1.8 and 2.8 s before, and 1.5, 1.3 and 1.5 s after. **The run on separate machines was not repeated.**
-The price: adds that another shard refuses as overloaded keep their places too, in the lane of their parent's shard.
+A reviewer showed that refused pins could then keep a client's heartbeats from ever being sent, so those and fences got lanes of their own. What is left of the price: adds that another shard refuses as overloaded keep their places too, in the lane of their parent's shard.
 
 ## More on the stalls of 130, 260, 510 and 1,000 ms
 

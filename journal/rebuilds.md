@@ -100,6 +100,7 @@ At 18,000 a second, with the generator's collector set to run rarely, its own st
 **Slowing is a trade, and these runs hardly justify it.** It took 5 ms off the median second, and doubled the time with two copies. I kept it because there was
 no disk here, and a real rebuild reads and writes its whole shard on the disks that commits wait for. That is a guess. Its cost grows: where commits always take over 10 ms,
 1.2 GB take 100 s, and longer if a node is in several rebuilds. Catching up can then outlast the minute for which the log was kept, so now the log is kept until it has.
+A reviewer worked out that a busy shard of over 6.5 GB could still outlast the log, and begin again for ever. So a rebuild gives way only for its first five minutes.
 
 Nor did the shards differ in load here, by more than a third. So this shows nothing about a hot shard, or about rows that do not fit in memory.
 

@@ -45,7 +45,7 @@ The first version used h2c, on the guess that one shared connection would be the
 
 The noise is too large to say what the router itself costs. Several h2c connections were not tried.
 
-The price is a connection for each call under way, and a stall of 1 s at 30,000 calls a second would use up the host's ports. So at most 512 tries are under way for each shard, and the rest wait in the client. A bound for each node (`MaxConnsPerHost`) would let one shard's election hold up the node's other shards, and the probes too. `Publish` and `Seal` wait for the store, so they have 512 of their own.
+The price is a connection for each call under way, and a stall of 1 s at 30,000 calls a second would use up the host's ports. So at most 512 tries are under way for each shard, and the rest wait in the client. A bound for each node (`MaxConnsPerHost`) would let one shard's election hold up the node's other shards, and the probes too. `Publish` and `Seal` wait for the store, so they have 512 of their own, as do heartbeats and fences. A call that is refused as overloaded [keeps its place](failover.md#the-queue-after-a-failover).
 
 ## Abandoned requests
 

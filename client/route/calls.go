@@ -15,8 +15,8 @@ var (
 
 // A target says where a call belongs.
 type target struct {
-	shard int  // negative if any node is as good as another
-	store bool // it waits for the store, and must not hold up calls that do not
+	shard int // negative if any node is as good as another
+	lane  lane
 	long  bool // it may run for minutes, so the watch leaves it alone
 }
 
@@ -33,8 +33,8 @@ func shardOf(id string) target {
 	return anyShard
 }
 
-func (t target) withStore() target {
-	t.store = true
+func (t target) in(l lane) target {
+	t.lane = l
 	return t
 }
 
@@ -47,11 +47,11 @@ func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (
 }
 
 func (r *Router) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return call(ctx, r, firstShard, (*node).Heartbeat, req)
+	return call(ctx, r, firstShard.in(heartbeats), (*node).Heartbeat, req)
 }
 
 func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	return call(ctx, r, firstShard, (*node).FenceHost, req)
+	return call(ctx, r, firstShard.in(fences), (*node).FenceHost, req)
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
@@ -71,7 +71,7 @@ func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()).withStore(), (*node).Seal, req)
+	return call(ctx, r, shardOf(req.GetLayer()).in(storeCalls), (*node).Seal, req)
 }
 
 func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
@@ -79,7 +79,7 @@ func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.G
 }
 
 func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	return call(ctx, r, shardOf(req.GetHead()).withStore(), (*node).Publish, req)
+	return call(ctx, r, shardOf(req.GetHead()).in(storeCalls), (*node).Publish, req)
 }
 
 func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {

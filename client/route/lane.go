@@ -6,10 +6,20 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// laneWidth bounds the attempts under way for one target. Each takes a
+// laneWidth bounds the calls that have a turn at one target. Each may take a
 // connection, so without it a short stall would use up the host's ports. The
 // bound is not for each node, because then one shard could hold up the others.
 const laneWidth = 512
+
+// A lane keeps a shard's calls of one sort from waiting behind the others.
+type lane int
+
+const (
+	_          lane = iota // most calls
+	storeCalls             // they wait for the store
+	fences                 // they wait for every shard, and must get through an overload
+	heartbeats             // a host whose heartbeats wait may be fenced
+)
 
 func (r *Router) lane(to target) *semaphore.Weighted {
 	lane, found := r.lanes.Load(to)

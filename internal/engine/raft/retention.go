@@ -89,9 +89,9 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 		r.retention.lastSent.Store(&now)
 		r.retention.sending.Add(-1)
 	}()
-	led, limit := time.Now(), r.k.e.rebuilds
+	began, led, limit := time.Now(), time.Now(), r.k.e.rebuilds
 	return r.rows.Export(func(page []byte) error {
-		r.k.e.strain.giveWay()
+		r.k.e.strain.giveWay(began)
 		for owed := len(page); ; owed -= limit.Burst() {
 			if id, _ := r.follows(); r.leadsIn() != 0 {
 				led = time.Now()
@@ -116,11 +116,12 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 func (r *replica) install(next func() ([]byte, error)) error {
 	r.installing.Add(1)
 	defer r.installing.Add(-1)
+	began := time.Now()
 	return r.rows.Install(func() ([]byte, error) {
 		if r.k.e.room.Load() != ample {
 			return nil, ErrFull
 		}
-		r.k.e.strain.giveWay()
+		r.k.e.strain.giveWay(began)
 		return next()
 	})
 }

@@ -12,6 +12,9 @@ const (
 	strainLasts = 250 * time.Millisecond
 	// Its rebuilds, in and out together, then get one page in strainRest: 12 MiB/s.
 	strainRest = 20 * time.Millisecond
+	// A rebuild gives way for this long only. Where commits are always slow, a
+	// large one would otherwise outlast the log that it needs, and begin again.
+	strainPatience = 5 * time.Minute
 )
 
 // A strain slows a node's rebuilds while its commits are slow, whether for want
@@ -28,8 +31,8 @@ func (s *strain) note(commit time.Duration) {
 }
 
 // giveWay is called for each page of a rebuild.
-func (s *strain) giveWay() {
-	if felt := s.felt.Load(); felt != nil && time.Since(*felt) < strainLasts {
+func (s *strain) giveWay(began time.Time) {
+	if felt := s.felt.Load(); felt != nil && time.Since(*felt) < strainLasts && time.Since(began) < strainPatience {
 		s.resting.Lock()
 		defer s.resting.Unlock()
 		time.Sleep(strainRest)
