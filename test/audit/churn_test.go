@@ -301,12 +301,40 @@ func (j *job) add(parent *link, n int) (draft granted, head *link, contents []st
 		specs = append(specs, spec(contents[len(contents)-1]))
 	}
 	draft, ok = j.ask(e, "AddLayers", fields{"parent": e.Layer, "layers": specs, "presign": true})
+	if ok && parent != nil && shardOf(draft.Hold.Layer) != shardOf(parent.id) {
+		j.note(event{Op: "forwarded", Layer: draft.Hold.Layer})
+	}
 	head = parent
 	for i, l := range draft.Layers {
 		j.note(event{Op: "layer", Layer: l.ID, Name: e.Layer, Got: l.Key})
 		head, e.Layer = &link{l.ID, digest([]byte(contents[i])), head}, l.ID
 	}
 	return draft, head, contents, ok
+}
+
+// shardOf only serves to show that a run had links. To a caller, IDs are opaque.
+func shardOf(layer string) string {
+	shard, _, _ := strings.Cut(layer, "-")
+	return shard
+}
+
+// misspell sends a request with one slip. If it took effect all the same, the
+// reckoning finds a hold that the record lacks, or misses a snapshot.
+func (c *churn) misspell() {
+	s, holder, odd := choose(c, &c.live), choose(c, &c.holders), spec(token())
+	e, req := c.begin(event{Op: "misspelt", Name: "AddLayers", Want: "invalid_argument"}), fields{"token": token(), "holder": holder, "layers": []fields{odd}}
+	switch rand.N(4) {
+	case 0:
+		req["parnet"] = s.head.id
+	case 1:
+		odd["partSzie"] = 1
+	case 2:
+		e.Name, req = "ListSnapshots", fields{"namespace": churned, "lables": fields{"a": "b"}}
+	default:
+		e.Name, req = "DeleteSnapshot", fields{"snapshot": s.id, "dryRun": true}
+	}
+	e.Got = c.call(e.Name, req, nil)
+	c.end(e)
 }
 
 func (j *job) save(head *link, state string) (saved, bool) {

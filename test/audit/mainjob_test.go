@@ -45,6 +45,7 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 			c.fenceOne()
 		}
 	})
+	a.repeat(100*time.Millisecond, c.misspell)
 	t.Logf("the load began at %v", a.began)
 	c.run(a.stormy)
 	a.users.Wait()
@@ -69,5 +70,9 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 	for _, e := range a.soFar().of("leak", "status") {
 		t.Logf("at %v, after a wait of %v: %s", e.End.Round(time.Second), (e.End - e.Start).Round(time.Millisecond), e.Name)
 	}
-	a.judge(t, "hold", "add", "save", "again", "fetch", "fence", "on record")
+	work := []string{"hold", "add", "save", "again", "fetch", "fence", "on record", "misspelt"}
+	if len(a.soFar().of("add")) > 1000 { // a short run may have no popular parent
+		work = append(work, "forwarded")
+	}
+	a.judge(t, work...)
 }

@@ -25,6 +25,7 @@ var rules = []struct {
 	{"P6 true refusals", grantsAreRefusedTruly},
 	{"P6 current answers", answersAreCurrent},
 	{"P6 unique IDs", idsAreUnique},
+	{"slips are refused", asWanted("misspelt")},
 	{"status and why are true", asWanted("status", "why")},
 	{"deletions are on record", deletionsAreOnRecord},
 	{"nobody gets further than allowed", asWanted("trespass")},
@@ -45,6 +46,7 @@ var rules = []struct {
 	{"squash replaces", asWanted("squash")},
 	{"lazy reads are right", lazyReadsAreRight},
 	{"a restored catalog keeps what was before", restoreKeeps},
+	{"a forced shard deletes nothing", asWanted("forced")},
 	{"nothing else fails", nothingElseFails},
 }
 

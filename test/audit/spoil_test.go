@@ -146,6 +146,8 @@ var lies = map[string]map[string]record{
 		"a lost hold":     inTurn(event{Op: "pinned", Name: "a"}, event{Op: "restored"}),
 		"a dangling name": inTurn(event{Op: "restored"}, event{Op: "listed name", Name: "x:1", Snapshot: "s"}),
 	},
+	"a forced shard deletes nothing": {"an object goes": inTurn(event{Op: "forced", Want: "0", Got: "1"})},
+	"slips are refused":              {"a misspelt parent makes a root": inTurn(event{Op: "misspelt", Want: "invalid_argument"})},
 	"nothing else fails": {
 		"a pin meets a deletion": inTurn(event{Op: "pin", Err: "snapshot_deleted"}),
 		"a push gives up":        inTurn(event{Op: "push", Err: "exit status 7"}),
