@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -25,7 +26,10 @@ type fields = map[string]any
 // noAnswer is the reason of a try whose outcome is open.
 const noAnswer = "no answer"
 
-var plain = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+// A dial outlives its request. To a destroyed machine it would keep its socket for minutes.
+var dial = (&net.Dialer{Timeout: 5 * time.Second}).DialContext
+
+var plain = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, DialContext: dial}}
 
 // presenting returns a client that shows a credential, as curl would.
 func presenting(credential string) (*http.Client, error) {
@@ -43,7 +47,7 @@ func presenting(credential string) (*http.Client, error) {
 	}
 	config := &tls.Config{RootCAs: x509.NewCertPool(), GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
 	config.RootCAs.AddCert(authority)
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, TLSClientConfig: config}}, nil
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, DialContext: dial, TLSClientConfig: config}}, nil
 }
 
 func token() string { return tokenAt(time.Now()) }
