@@ -17,7 +17,7 @@ func TestForcedStart(t *testing.T) {
 	a := &audit{storms: 3*time.Minute + min(*duration, time.Minute)}
 	a.start(t, local.Options{})
 	c := a.newChurn()
-	a.users.Go(func() { a.forceStart(); a.done.Store(true) })
+	a.users.Go(a.forceStart)
 	c.run(a.stormy)
 	a.users.Wait()
 	a.heal()
@@ -73,12 +73,26 @@ func (a *audit) forceStart() {
 		a.deletesNothing(before)
 	}
 
-	a.mustRun("fsck")
-	a.mustRun("gc", "resume")
+	// Deleted snapshots have returned without their bytes, and raise the alarm until they go again.
+	_, failure := a.command(nil, "fsck")
+	a.expect("forced", "fsck runs", failure == "" || strings.HasPrefix(failure, "exit status 5:"), true)
+	a.done.Store(true)
+	a.dropAll("", churned)
+	a.await("gc resume lasts", func() bool {
+		a.mustRun("gc", "resume")
+		time.Sleep(5 * time.Second) // two listings of the bucket
+		for _, shard := range a.status().Shards {
+			if shard.Error+shard.Collector.Paused != "" {
+				a.note(event{Op: "alarm after a resume"})
+				return false
+			}
+		}
+		return true
+	})
 	for _, p := range lost {
 		a.mustRun("node", "remove", p.URL)
 	}
-	a.strike(random, target{"all nodes", targets[1].processes, harms[:1]}) // one resume is enough
+	a.strike(random, target{"all nodes", targets[1].processes, harms[:1]}) // the pause must not come back
 }
 
 // deletesNothing requires that every shard says why it is paused, and that no object has gone.
@@ -98,13 +112,14 @@ func (a *audit) deletesNothing(before map[string]int64) {
 	}
 	now, err := a.objects()
 	a.local(err)
-	gone := 0
+	var gone []string
 	for key := range before {
-		if _, ok := now[key]; !ok {
-			gone++
+		// The local store itself aborts the open uploads when it restarts.
+		if _, ok := now[key]; !ok && strings.HasPrefix(key, "layers/") {
+			gone = append(gone, key)
 		}
 	}
-	a.expect("forced", "objects that have gone", gone, 0)
+	a.expect("forced", "objects that have gone", gone, "[]")
 }
 
 // TestForcedStartOfAParentsShard forces one shard from a log that lacks the
