@@ -168,7 +168,7 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 type ResumeCollectorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted
+	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted; also accepts the orphans of a forced start
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -44,6 +44,8 @@ const (
 	PeerServicePinForLinkProcedure = "/tidemark.v1.PeerService/PinForLink"
 	// PeerServiceReleaseLinkProcedure is the fully-qualified name of the PeerService's ReleaseLink RPC.
 	PeerServiceReleaseLinkProcedure = "/tidemark.v1.PeerService/ReleaseLink"
+	// PeerServiceRenewLinksProcedure is the fully-qualified name of the PeerService's RenewLinks RPC.
+	PeerServiceRenewLinksProcedure = "/tidemark.v1.PeerService/RenewLinks"
 	// PeerServiceCountShardsProcedure is the fully-qualified name of the PeerService's CountShards RPC.
 	PeerServiceCountShardsProcedure = "/tidemark.v1.PeerService/CountShards"
 	// PeerServiceCompareLoadsProcedure is the fully-qualified name of the PeerService's CompareLoads
@@ -90,6 +92,7 @@ type PeerServiceClient interface {
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
@@ -140,6 +143,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceReleaseLinkProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
+			connect.WithClientOptions(opts...),
+		),
+		renewLinks: connect.NewClient[RenewLinksRequest, RenewLinksResponse](
+			httpClient,
+			baseURL+PeerServiceRenewLinksProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("RenewLinks")),
 			connect.WithClientOptions(opts...),
 		),
 		countShards: connect.NewClient[CountShardsRequest, CountShardsResponse](
@@ -241,6 +250,7 @@ type peerServiceClient struct {
 	settleForwards     *connect.Client[SettleForwardsRequest, SettleForwardsResponse]
 	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink        *connect.Client[ReleaseRequest, ReleaseResponse]
+	renewLinks         *connect.Client[RenewLinksRequest, RenewLinksResponse]
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
 	compareLoads       *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
@@ -288,6 +298,15 @@ func (c *peerServiceClient) PinForLink(ctx context.Context, req *PinForLinkReque
 // ReleaseLink calls tidemark.v1.PeerService.ReleaseLink.
 func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseRequest) (*ReleaseResponse, error) {
 	response, err := c.releaseLink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RenewLinks calls tidemark.v1.PeerService.RenewLinks.
+func (c *peerServiceClient) RenewLinks(ctx context.Context, req *RenewLinksRequest) (*RenewLinksResponse, error) {
+	response, err := c.renewLinks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -435,6 +454,7 @@ type PeerServiceHandler interface {
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
@@ -481,6 +501,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceReleaseLinkProcedure,
 		svc.ReleaseLink,
 		connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceRenewLinksHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceRenewLinksProcedure,
+		svc.RenewLinks,
+		connect.WithSchema(peerServiceMethods.ByName("RenewLinks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceCountShardsHandler := connect.NewUnaryHandlerSimple(
@@ -583,6 +609,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServicePinForLinkHandler.ServeHTTP(w, r)
 		case PeerServiceReleaseLinkProcedure:
 			peerServiceReleaseLinkHandler.ServeHTTP(w, r)
+		case PeerServiceRenewLinksProcedure:
+			peerServiceRenewLinksHandler.ServeHTTP(w, r)
 		case PeerServiceCountShardsProcedure:
 			peerServiceCountShardsHandler.ServeHTTP(w, r)
 		case PeerServiceCompareLoadsProcedure:
@@ -636,6 +664,10 @@ func (UnimplementedPeerServiceHandler) PinForLink(context.Context, *PinForLinkRe
 
 func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReleaseLink is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RenewLinks is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error) {

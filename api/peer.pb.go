@@ -226,6 +226,119 @@ func (x *PinForLinkRequest) GetLayer() string {
 	return ""
 }
 
+// Has a page of a shard's links pin their parents again, on a shard that was forced to start.
+type RenewLinksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Forced        uint32                 `protobuf:"varint,2,opt,name=forced,proto3" json:"forced,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"` // the serial of a parent
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewLinksRequest) Reset() {
+	*x = RenewLinksRequest{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewLinksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewLinksRequest) ProtoMessage() {}
+
+func (x *RenewLinksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewLinksRequest.ProtoReflect.Descriptor instead.
+func (*RenewLinksRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RenewLinksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RenewLinksRequest) GetForced() uint32 {
+	if x != nil {
+		return x.Forced
+	}
+	return 0
+}
+
+func (x *RenewLinksRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type RenewLinksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`      // 0 after the last page
+	Orphans       []string               `protobuf:"bytes,2,rep,name=orphans,proto3" json:"orphans,omitempty"` // layers whose parents cannot be pinned
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewLinksResponse) Reset() {
+	*x = RenewLinksResponse{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewLinksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewLinksResponse) ProtoMessage() {}
+
+func (x *RenewLinksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewLinksResponse.ProtoReflect.Descriptor instead.
+func (*RenewLinksResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RenewLinksResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *RenewLinksResponse) GetOrphans() []string {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
 type CountShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -234,7 +347,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +359,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +372,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 type CountShardsResponse struct {
@@ -271,7 +384,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +396,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +409,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -318,7 +431,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +443,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +456,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -377,7 +490,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +502,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +515,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -430,7 +543,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +555,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +568,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -484,7 +597,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +609,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +622,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -550,7 +663,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +675,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +688,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -600,7 +713,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +725,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +738,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -638,7 +751,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +763,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +776,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -683,7 +796,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +808,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +821,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -736,7 +849,7 @@ type SettleShardRequest struct {
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +861,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +874,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -790,7 +903,7 @@ type SettleShardResponse struct {
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +915,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +928,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -855,7 +968,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +980,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +993,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -894,7 +1007,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1019,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1032,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -945,7 +1058,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1070,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1083,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -992,7 +1105,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1117,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1130,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -1058,7 +1171,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1183,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1196,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -1109,7 +1222,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1234,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1247,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1154,7 +1267,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1279,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1292,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1206,7 +1319,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1331,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1344,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1259,7 +1372,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1384,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1397,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1312,7 +1425,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1437,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1450,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1362,7 +1475,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1487,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1500,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1401,7 +1514,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1526,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1539,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1453,7 +1566,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1578,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1591,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1511,7 +1624,14 @@ const file_peer_proto_rawDesc = "" +
 	"\asettled\x18\x01 \x03(\fR\asettled\"?\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x14\n" +
+	"\x05layer\x18\x02 \x01(\tR\x05layer\"W\n" +
+	"\x11RenewLinksRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06forced\x18\x02 \x01(\rR\x06forced\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"B\n" +
+	"\x12RenewLinksResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
+	"\aorphans\x18\x02 \x03(\tR\aorphans\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\"S\n" +
@@ -1586,13 +1706,15 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xf6\v\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc5\f\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12H\n" +
-	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
+	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12M\n" +
+	"\n" +
+	"RenewLinks\x12\x1e.tidemark.v1.RenewLinksRequest\x1a\x1f.tidemark.v1.RenewLinksResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
@@ -1621,105 +1743,109 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
 	(*SettleForwardsResponse)(nil),    // 2: tidemark.v1.SettleForwardsResponse
 	(*PinForLinkRequest)(nil),         // 3: tidemark.v1.PinForLinkRequest
-	(*CountShardsRequest)(nil),        // 4: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 5: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 6: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 7: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 8: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 9: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 10: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 11: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 12: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 13: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 14: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 15: tidemark.v1.SettleShardResponse
-	(*DescribeNodeRequest)(nil),       // 16: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 17: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 18: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 19: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 20: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 21: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 22: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 23: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 24: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 25: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 26: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 27: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 28: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 29: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 30: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 31: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 32: tidemark.v1.Relative
-	(*Hold)(nil),                      // 33: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 34: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 35: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 36: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 37: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 38: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 39: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 40: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 41: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 42: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 43: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 44: tidemark.v1.ListSnapshotsResponse
+	(*RenewLinksRequest)(nil),         // 4: tidemark.v1.RenewLinksRequest
+	(*RenewLinksResponse)(nil),        // 5: tidemark.v1.RenewLinksResponse
+	(*CountShardsRequest)(nil),        // 6: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),       // 7: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                 // 8: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 9: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 10: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 11: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 12: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 13: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 14: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 15: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 16: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 17: tidemark.v1.SettleShardResponse
+	(*DescribeNodeRequest)(nil),       // 18: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 19: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 20: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 21: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 22: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 23: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 24: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 25: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 26: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 27: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 28: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 29: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 30: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 32: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 33: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 34: tidemark.v1.Relative
+	(*Hold)(nil),                      // 35: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 36: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 37: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 38: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 39: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 40: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 41: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 42: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 43: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 44: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 45: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 46: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	30, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	6,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	31, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	19, // 3: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	32, // 4: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	33, // 5: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	29, // 6: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	34, // 7: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	35, // 8: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	36, // 9: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	32, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	8,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	33, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	21, // 3: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	34, // 4: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	35, // 5: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	31, // 6: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	36, // 7: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	37, // 8: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	38, // 9: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	0,  // 10: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	1,  // 11: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
 	3,  // 12: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	37, // 13: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 14: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	6,  // 15: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	8,  // 16: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	10, // 17: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	12, // 18: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	14, // 19: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	16, // 20: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	17, // 21: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	20, // 22: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	22, // 23: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	24, // 24: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	25, // 25: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	25, // 26: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	27, // 27: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	28, // 28: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	38, // 29: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 30: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	39, // 31: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	40, // 32: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 33: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 34: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	9,  // 35: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	11, // 36: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	13, // 37: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	15, // 38: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	41, // 39: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	18, // 40: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	21, // 41: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	23, // 42: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	42, // 43: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	26, // 44: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	26, // 45: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	43, // 46: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	44, // 47: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	29, // [29:48] is the sub-list for method output_type
-	10, // [10:29] is the sub-list for method input_type
+	39, // 13: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	4,  // 14: tidemark.v1.PeerService.RenewLinks:input_type -> tidemark.v1.RenewLinksRequest
+	6,  // 15: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	8,  // 16: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	10, // 17: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	12, // 18: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	14, // 19: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	16, // 20: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	18, // 21: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	19, // 22: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	22, // 23: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	24, // 24: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	26, // 25: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	27, // 26: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	27, // 27: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	29, // 28: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	30, // 29: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	40, // 30: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 31: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	41, // 32: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	42, // 33: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 34: tidemark.v1.PeerService.RenewLinks:output_type -> tidemark.v1.RenewLinksResponse
+	7,  // 35: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	9,  // 36: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	11, // 37: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	13, // 38: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	15, // 39: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	17, // 40: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	43, // 41: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	20, // 42: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	23, // 43: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	25, // 44: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	44, // 45: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	28, // 46: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	28, // 47: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	45, // 48: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	46, // 49: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	30, // [30:50] is the sub-list for method output_type
+	10, // [10:30] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1733,14 +1859,14 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
-	file_peer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

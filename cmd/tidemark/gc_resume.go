@@ -10,18 +10,20 @@ import (
 
 const resumePlan = `Every object that the restored catalog does not keep will be deleted for good. That
 includes all layers made after the backup (fsck counts them as strays), and those that
-were held only by holds taken after it. Stop every VM that has not pinned its layers again.`
+were held only by holds taken after it. Stop every VM that has not pinned its layers again.
+After a forced start, the chains that gc resume called orphans will lose their upper layers.`
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "resume",
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
-first. While an alarm still rings, as it does while replicas differ, it waits.`,
+first. While an alarm still rings, as it does while replicas differ, it waits.
+After force-start it needs every shard, which must first pin its parents again.`,
 		Example: `  tidemark gc resume`,
 		Args:    cobra.NoArgs,
 	}
-	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
+	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began, or accept the orphans of a forced start")
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
 		resume := func(ctx context.Context) error {
 			r.row("SHARD", "COLLECTOR")

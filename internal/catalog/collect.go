@@ -167,21 +167,6 @@ func (tx *Tx) Pause(reason string) {
 	}
 }
 
-// EnterEra pauses the collector, once for each forced start. The engine's count
-// of them outlives any crash, so whichever arbiter first commits does it.
-func (tx *Tx) EnterEra(era uint64) {
-	if era == 0 || tx.has(in(tableEra).serial(era)) {
-		return
-	}
-	tx.mark(in(tableEra).serial(era))
-	reason := "alarm: the shard was forced to start, and may have forgotten holds and snapshots"
-	// Whoever ends an earlier pause must learn of this too.
-	if earlier := tx.State.Paused; earlier != "" {
-		reason += "; before that, " + earlier
-	}
-	tx.State.Paused = reason
-}
-
 // Resume undoes Pause.
 func (tx *Tx) Resume() { tx.State.Paused = "" }
 

@@ -227,8 +227,7 @@ func (tx *Tx) Relink(pin LinkPin, parentGone bool) {
 		tx.condemn(link)
 		return
 	}
-	link.token = ids.TokenAt(tx.env.Now, tx.shard, tx.newSerial())
-	tx.putLayer(link)
+	_ = tx.pinAfresh(link) // in the next pass
 }
 
 // Unname removes a name whose snapshot is not in the restored catalog (I11).

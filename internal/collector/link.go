@@ -56,7 +56,7 @@ func (u *unlink) release(ctx context.Context, pin catalog.LinkPin) error {
 	switch api.ReasonOf(err) {
 	case "":
 		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
-	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed: // the last only after a restore
+	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed: // the last only after a restore or a forced start
 		return nil
 	}
 	return err

@@ -49,7 +49,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
 	switch api.ReasonOf(err) {
 	case "":
-	case api.LayerCondemned, api.NotFound:
+	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a forced start
 		answer.ParentGone = true
 		return answer, nil
 	case api.TokenExpired:

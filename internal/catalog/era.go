@@ -1,0 +1,84 @@
+package catalog
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// A forced start takes one shard back in time, and no other. So it may have
+// forgotten the holds of others' links, and may have links again whose holds
+// were released. Nothing may rest on either until it has been pinned again (I12).
+
+// EnterEra pauses the collector, once for each forced start. The engine's count
+// of them outlives any crash, so whichever arbiter first commits does it.
+func (tx *Tx) EnterEra(era uint64) {
+	tx.State.memo.forced = era != 0
+	if era == 0 || tx.has(eraKey(era)) {
+		return
+	}
+	tx.mark(eraKey(era))
+	reason := "alarm: the shard was forced to start, and may have forgotten holds and snapshots"
+	// Whoever ends an earlier pause must learn of this too.
+	if earlier := tx.State.Paused; earlier != "" {
+		reason += "; before that, " + earlier
+	}
+	tx.State.Paused = reason
+}
+
+func eraKey(era uint64) key { return in(tableEra).serial(era) }
+
+// MayLackLinks reports whether the collector must wait for RegainedLinks.
+func (tx *Tx) MayLackLinks(era uint64) bool {
+	regained, _ := tx.raw(eraKey(era))
+	return era != 0 && len(regained) == 0
+}
+
+// RegainedLinks notes that every link to this shard has pinned again in this era.
+func (tx *Tx) RegainedLinks(era uint64) { tx.put(eraKey(era), &pointer{era}) }
+
+// NextLink returns the first foreign parent after the given one, on the same
+// shard, that has a pending or live link here, or zero.
+func (v *View) NextLink(after ids.Layer) (parent ids.Layer) {
+	v.scan(linkToKey(after).tag(0), in(tableLinkTo).shard(after.Shard).end(), 1, func(k key, _ []byte) {
+		parent = ids.Layer{Shard: after.Shard, Serial: k.lastSerial()}
+	})
+	return parent
+}
+
+// RenewLink needs the pin of the link to a parent, if there is such a link. If
+// the parent has gone, it returns some of the children that are left without it.
+func (tx *Tx) RenewLink(parent ids.Layer, answer LinkAnswer) (orphans []ids.Layer, err error) {
+	const enough = 4
+	link, found := tx.linkTo(parent)
+	switch {
+	case !found:
+	case link.token != answer.Token:
+		err = NeedLink{LinkPin{parent, link.token}}
+	case answer.ParentGone:
+		children := in(tableKeeper).serial(link.ID.Serial).tag(byChild)
+		tx.scan(children, children.end(), enough, func(k key, _ []byte) { orphans = append(orphans, tx.layerID(k.lastSerial())) })
+	case len(answer.Chain) == 0:
+		err = tx.pinAfresh(link)
+	}
+	return orphans, err
+}
+
+// vouch lets a child attach to a live link. On a shard that was ever forced,
+// the link must first show its hold, once in each epoch.
+func (tx *Tx) vouch(link Layer, answer LinkAnswer) error {
+	vouched := slot(tx.State.memo.vouched[:], link.ID.Serial)
+	switch {
+	case !tx.State.memo.forced || *vouched == link.ID.Serial:
+	case link.token != answer.Token:
+		return NeedLink{LinkPin{link.Parent, link.token}}
+	case len(answer.Chain) == 0:
+		return tx.pinAfresh(link)
+	default:
+		*vouched = link.ID.Serial
+	}
+	return nil
+}
+
+// pinAfresh gives a new token to a link whose own can never get a hold.
+func (tx *Tx) pinAfresh(link Layer) NeedLink {
+	link.token = ids.TokenAt(tx.env.Now, tx.shard, tx.newSerial())
+	tx.putLayer(link)
+	return NeedLink{LinkPin{link.Parent, link.token}}
+}
