@@ -136,15 +136,7 @@ func TestForcedStartOfAParentsShard(t *testing.T) {
 		child, ok = j.extend(parent.head, 1)
 		return ok && shardOf(child.head.id) != shardOf(parent.head.id)
 	})
-	nodes[1].Kill()
-	nodes[2].Kill()
-	a.local(nodes[0].Start())
-	a.await("force-start", func() bool {
-		_, failure := a.command(nil, "force-start", "--yes", "--shard", shardOf(parent.head.id)[1:])
-		return failure == ""
-	})
-	a.local(a.startAll(nil)) // so the other shards have all their disks
-	a.events = a.soFar().of("layer", "await", "call")
+	a.forceFromFirstNode(shardOf(parent.head.id))
 
 	a.mustRun("fsck")
 	var vm granted
@@ -159,4 +151,78 @@ func TestForcedStartOfAParentsShard(t *testing.T) {
 		a.fetch(vm.Chain[i], l.sum)
 	}
 	a.judge(t, "hold", "fetch")
+}
+
+// TestForcedStartThatLosesASeal forces one shard from a log that has a parent,
+// but not its publication. The operator gives up the orphans. The parent is then
+// published again, and a child that is made after all that must stay whole.
+func TestForcedStartThatLosesASeal(t *testing.T) {
+	a := &audit{}
+	a.start(t, local.Options{})
+	c, nodes := a.newChurn(), a.cluster.Nodes()
+	j := job{churn: c, holder: c.holders[0]}
+	var draft granted
+	var parent *link
+	a.await("the parent is uploaded", func() (ok bool) {
+		var contents []string
+		draft, parent, contents, ok = j.add(nil, 1)
+		j.upload(draft, contents)
+		return ok
+	})
+	publish := func() (s saved) {
+		a.await("the parent is published", func() (ok bool) { s, ok = j.save(parent, ""); return ok })
+		return s
+	}
+	// fork makes children until one is on a shard that will do, and returns the others too.
+	fork := func(willDo func(shard string) bool) (child saved, others []saved) {
+		a.await("a child is forwarded", func() (ok bool) {
+			if child, ok = j.extend(parent, 1); ok && !willDo(shardOf(child.head.id)) {
+				others, ok = append(others, child), false
+			}
+			return ok
+		})
+		return child, others
+	}
+	time.Sleep(time.Second) // for every replica to have the parent
+	nodes[0].Kill()
+	publish()
+	orphan, _ := fork(func(shard string) bool { return shard != shardOf(parent.id) })
+	a.forceFromFirstNode(shardOf(parent.id))
+
+	a.mustRun("fsck")
+	_, failure := a.command(nil, "gc", "resume")
+	t.Logf("gc resume said: %s", failure)
+	a.mustRun("gc", "resume", "--restored", "--yes")
+
+	again := publish()
+	child, others := fork(func(shard string) bool { return shard == shardOf(orphan.head.id) })
+	var vm granted
+	a.await("the new child is pinned", func() (ok bool) {
+		vm, ok = j.pin(child.id, child.head)
+		return ok
+	})
+	for _, s := range append(others, orphan, again) {
+		c.remove(s.id)
+	}
+	c.release(draft.Hold.ID)
+	time.Sleep(5 * time.Second) // for the collector to do its worst
+	for i, l := range child.head.chain() {
+		a.fetch(vm.Chain[i], l.sum)
+	}
+	a.judge(t, "hold", "fetch")
+}
+
+// forceFromFirstNode forces one shard from the first node, which is down and
+// behind, and forgets the references in the record.
+func (a *audit) forceFromFirstNode(shard string) {
+	nodes := a.cluster.Nodes()
+	nodes[1].Kill()
+	nodes[2].Kill()
+	a.local(nodes[0].Start())
+	a.await("force-start", func() bool {
+		_, failure := a.command(nil, "force-start", "--yes", "--shard", shard[1:])
+		return failure == ""
+	})
+	a.local(a.startAll(nil)) // so the other shards have all their disks
+	a.events = a.soFar().of("layer", "await", "call")
 }
