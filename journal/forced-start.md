@@ -19,7 +19,14 @@ Reading for the fix found its mirror. A forced shard can have a link again that 
 So the resume of a forced shard has every other shard repeat its links' pins, with a new token where the old one has expired. If a parent itself was lost, the resume is refused and names the orphans. On a shard that was ever
 forced, a link repeats its pin before its first child in each epoch, which costs that child a hop and two commits.
 
+**My first fix (2e88e25) had two holes, which a second reviewer found.** A link whose parent had lost only its seal was reported, and left as it was. The host sealed the parent again, a new
+child attached, and the parent was deleted under it (`TestForcedStartThatLosesASeal`). Now such a link gets a new token, and its shard doubts its links as a forced one does. And the resume
+trusted shard 0's list of shards, which may itself have gone back. Now it asks the bucket too, and shard 0 lists again any shard that reports its load.
+
 ## What is left
 
 This is tested (`internal/shard/era_test.go`) and not modelled. A link that the forced shard has *forgotten* leaves its hold on the parent for ever, which leaks that chain. A name may outlive its
 snapshot if the stamp was lost. And snapshots that return without their bytes must be deleted by hand.
+
+Two forced shards that each have orphans of the other can only be resumed with `--restored`. And a revived *open* layer under a revived link can be sealed with no new pin. That takes a host
+which goes on with a draft that it had given up, and was found by reading.

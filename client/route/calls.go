@@ -131,7 +131,7 @@ func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequ
 }
 
 func (r *Router) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).ResumeCollector, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).ResumeCollector, req)
 }
 
 func (r *Router) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {

@@ -43,6 +43,7 @@ func (b *bucket) ReadOwn(_ context.Context, name string) ([]byte, error) {
 
 func (*bucket) Generation() int                                             { return 1 }
 func (*bucket) RestoredFrom(context.Context) (string, error)                { return testID, nil }
+func (*bucket) Founded(context.Context, ids.Shard) (bool, error)            { return false, nil }
 func (*bucket) RecordFounded(context.Context, ids.Shard) error              { return nil }
 func (*bucket) HasObjects(_ context.Context, shard ids.Shard) (bool, error) { return shard == 1, nil }
 

@@ -9,7 +9,7 @@ import "github.com/tidemark/tidemark/internal/ids"
 // EnterEra pauses the collector, once for each forced start. The engine's count
 // of them outlives any crash, so whichever arbiter first commits does it.
 func (tx *Tx) EnterEra(era uint64) {
-	tx.State.memo.forced = era != 0
+	tx.State.memo.doubtsLinks = era != 0 || tx.has(eraKey(othersEra))
 	if era == 0 || tx.has(eraKey(era)) {
 		return
 	}
@@ -21,6 +21,9 @@ func (tx *Tx) EnterEra(era uint64) {
 	}
 	tx.State.Paused = reason
 }
+
+// othersEra stands for any forced start of another shard that left a link here without its hold.
+const othersEra = 0
 
 func eraKey(era uint64) key { return in(tableEra).serial(era) }
 
@@ -52,6 +55,11 @@ func (tx *Tx) RenewLink(parent ids.Layer, answer LinkAnswer) (orphans []ids.Laye
 	case link.token != answer.Token:
 		err = NeedLink{LinkPin{parent, link.token}}
 	case answer.ParentGone:
+		// The parent may yet be sealed again, and the link be asked to take a child.
+		tx.mark(eraKey(othersEra))
+		tx.State.memo.doubtsLinks = true
+		*slot(tx.State.memo.vouched[:], link.ID.Serial) = 0
+		_ = tx.pinAfresh(link) // the old token would be refused even then
 		children := in(tableKeeper).serial(link.ID.Serial).tag(byChild)
 		tx.scan(children, children.end(), enough, func(k key, _ []byte) { orphans = append(orphans, tx.layerID(k.lastSerial())) })
 	case len(answer.Chain) == 0:
@@ -60,12 +68,12 @@ func (tx *Tx) RenewLink(parent ids.Layer, answer LinkAnswer) (orphans []ids.Laye
 	return orphans, err
 }
 
-// vouch lets a child attach to a live link. On a shard that was ever forced,
-// the link must first show its hold, once in each epoch.
+// vouch lets a child attach to a live link. On a shard that a forced start
+// has touched, the link must first show its hold, once in each epoch.
 func (tx *Tx) vouch(link Layer, answer LinkAnswer) error {
 	vouched := slot(tx.State.memo.vouched[:], link.ID.Serial)
 	switch {
-	case !tx.State.memo.forced || *vouched == link.ID.Serial:
+	case !tx.State.memo.doubtsLinks || *vouched == link.ID.Serial:
 	case link.token != answer.Token:
 		return NeedLink{LinkPin{link.Parent, link.token}}
 	case len(answer.Chain) == 0:

@@ -15,12 +15,12 @@ func (s *Shard) regainLinks(ctx context.Context, acceptOrphans bool) error {
 	if lacks, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.MayLackLinks(s.Era), nil }); !lacks {
 		return err
 	}
-	count, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{})
+	shards, err := s.shardsEver(ctx)
 	if err != nil {
-		return fmt.Errorf("asking shard 0 for the list of shards: %v", err)
+		return fmt.Errorf("finding all the shards: %v", err)
 	}
 	var orphans []string
-	for other := range count.Shards {
+	for other := range shards {
 		req := &api.RenewLinksRequest{Shard: other, Forced: uint32(s.ID)}
 		for more := other != req.Forced; more; more = req.After != 0 {
 			page, err := s.Peers.RenewLinks(ctx, req)
@@ -35,6 +35,19 @@ func (s *Shard) regainLinks(ctx context.Context, acceptOrphans bool) error {
 			"end the snapshots and holds that tidemark why shows for those, or let their chains break with gc resume --restored", orphans[:min(len(orphans), 8)])
 	}
 	return s.do(ctx, func(tx *catalog.Tx) { tx.RegainedLinks(s.Era) })
+}
+
+// shardsEver asks the bucket too, since shard 0 may have been forced back to a shorter list.
+func (s *Shard) shardsEver(ctx context.Context) (uint32, error) {
+	count, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{})
+	if err != nil {
+		return 0, err
+	}
+	for n := count.Shards; ; n++ {
+		if founded, err := s.Store.Founded(ctx, ids.Shard(n)); !founded {
+			return n, err
+		}
+	}
 }
 
 // RenewLinks repeats the pins of a page of this shard's links to a forced one.

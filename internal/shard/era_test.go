@@ -39,8 +39,9 @@ func (p *pair) RenewLinks(ctx context.Context, req *api.RenewLinksRequest) (*api
 	return explained(p.shards[req.Shard].RenewLinks(ctx, req))
 }
 
+// CountShards has forgotten shard 1, which only the bucket knows of.
 func (p *pair) CountShards(context.Context, *api.CountShardsRequest) (*api.CountShardsResponse, error) {
-	return &api.CountShardsResponse{Shards: 2}, nil
+	return &api.CountShardsResponse{Shards: 1}, nil
 }
 
 func newPair(t *testing.T) *pair {
@@ -159,6 +160,28 @@ func TestALinkThatAForcedStartRevivesTakesNoChildWithoutAHold(t *testing.T) {
 		_, err := p.child(parent)
 		if condemned := p.collect() > 0; condemned != parentGoes || condemned != (api.ReasonOf(err) == api.LayerCondemned) {
 			t.Errorf("the parent is condemned: %v, and its new child got %v", condemned, err)
+		}
+	}
+}
+
+func TestALinkWhoseParentLostItsSealPinsAgainOnceItIsSealed(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		p := newPair(t)
+		ctx := t.Context()
+		hold := must(p.shards[0].AddLayers(ctx, p.request(""))).Hold
+		force := p.remember(0)
+		must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+		must(p.child(hold.Layer))
+		force()
+		must(0, p.resume(true))
+		if failover {
+			p.start(1, p.rows[1], 0)
+		}
+		must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+		must(p.child(hold.Layer))
+		must(p.shards[0].Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
+		if p.collect() > 0 {
+			t.Errorf("the parent was condemned under a new child (failover: %v)", failover)
 		}
 	}
 }

@@ -12,7 +12,11 @@ import (
 
 // CompareLoads notes one shard's load, and returns all. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+	if req.Shard >= ids.MaxShards {
+		return nil, api.Errorf(api.InvalidArgument, "shard: use less than %d", ids.MaxShards)
+	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
+		tx.ListShard(ids.Shard(req.Shard)) // in case a forced start has lost its joining
 		tx.HearLoad(parseLoad(req))
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
 		for _, l := range tx.Loads() {

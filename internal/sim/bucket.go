@@ -70,6 +70,10 @@ func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store
 	return store.Multipart{}, nil
 }
 
+func (b *bucket) Founded(context.Context, ids.Shard) (bool, error) {
+	panic("only a forced start asks, and none is simulated")
+}
+
 func (b *bucket) RecordFounded(context.Context, ids.Shard) error {
 	if b.w.sleep(b.w.stall()); b.fails() {
 		return errStore
