@@ -23,6 +23,10 @@ forced, a link repeats its pin before its first child in each epoch, which costs
 child attached, and the parent was deleted under it (`TestForcedStartThatLosesASeal`). Now such a link gets a new token, and its shard doubts its links as a forced one does. And the resume
 trusted shard 0's list of shards, which may itself have gone back. Now it asks the bucket too, and shard 0 lists again any shard that reports its load.
 
+**A third reviewer found an older hole,** at 7997535. A forced shard 0 forgot the last hosts that had registered, and gave their IDs to the next. Fencing one then ended the other's holds
+(`TestForcedStartThatLosesAHost`). Now it skips 65,536 numbers, and a forgotten ID can still be fenced. That is a bound and not a proof: it fails if more hosts than that registered in the lost commits, or if a second
+forced start goes back to before the first. Three reviews found three holes here, so **expect more**.
+
 ## What is left
 
 This is tested (`internal/shard/era_test.go`) and not modelled. A link that the forced shard has *forgotten* leaves its hold on the parent for ever, which leaks that chain. A name may outlive its

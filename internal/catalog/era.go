@@ -1,10 +1,18 @@
 package catalog
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"math"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // A forced start takes one shard back in time, and no other. So it may have
 // forgotten the holds of others' links, and may have links again whose holds
 // were released. Nothing may rest on either until it has been pinned again (I12).
+
+// forgottenHolders is how many numbers shard 0 skips. If two hosts had the same
+// one, fencing either would end the holds of both.
+const forgottenHolders = 1 << 16
 
 // EnterEra pauses the collector, once for each forced start. The engine's count
 // of them outlives any crash, so whichever arbiter first commits does it.
@@ -14,6 +22,9 @@ func (tx *Tx) EnterEra(era uint64) {
 		return
 	}
 	tx.mark(eraKey(era))
+	if s := tx.State; tx.shard == 0 {
+		s.lastHolder += min(forgottenHolders, math.MaxUint32-s.lastHolder)
+	}
 	reason := "alarm: the shard was forced to start, and may have forgotten holds and snapshots"
 	// Whoever ends an earlier pause must learn of this too.
 	if earlier := tx.State.Paused; earlier != "" {

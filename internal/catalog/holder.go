@@ -100,9 +100,12 @@ func (v *View) Holders(secret []byte, host string, after ids.Holder, limit int) 
 }
 
 // Hosts lists the hosts of the holders whose numbers come after this one.
+// A number that a forced start has skipped has none.
 func (tx *Tx) Hosts(after uint32, limit int) (hosts []string) {
 	for number := after; number < tx.State.lastHolder && len(hosts) < limit; number++ {
-		hosts = append(hosts, tx.holder(number+1).Host)
+		var h Holder
+		tx.get(in(tableHolder).holder(number+1), &h)
+		hosts = append(hosts, h.Host)
 	}
 	return hosts
 }
@@ -112,6 +115,9 @@ func (tx *Tx) Hosts(after uint32, limit int) (hosts []string) {
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 	if !tx.Issued(id) {
 		return false, UnknownHolder
+	}
+	if k := in(tableHolder).holder(id.Number); !tx.has(k) { // a forced start has lost it, and its holds elsewhere remain
+		tx.put(k, &Holder{ID: id})
 	}
 	if h := tx.holder(id.Number); !h.Fenced {
 		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.env.Now

@@ -185,3 +185,18 @@ func TestALinkWhoseParentLostItsSealPinsAgainOnceItIsSealed(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderThatAForcedStartForgetsKeepsItsIDAndCanBeFenced(t *testing.T) {
+	p := newPair(t)
+	register := func(host string) string {
+		return must(p.shards[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
+	}
+	force := p.remember(0)
+	forgotten := register("forgotten")
+	force()
+	if register("newcomer") == forgotten {
+		t.Error("two hosts have one ID")
+	}
+	must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{}))
+	must(decide(t.Context(), p.shards[0], func(tx *catalog.Tx) (bool, error) { return tx.Fence(must(ids.ParseHolder(forgotten)), "") }))
+}
