@@ -77,7 +77,7 @@ func (a *audit) forceStart() {
 	_, failure := a.command(nil, "fsck")
 	a.expect("forced", "fsck runs", failure == "" || strings.HasPrefix(failure, "exit status 5:"), true)
 	a.done.Store(true)
-	a.dropAll("", churned)
+	kept := a.keepWhatIsWhole()
 	a.await("gc resume lasts", func() bool {
 		a.mustRun("gc", "resume")
 		time.Sleep(5 * time.Second) // two listings of the bucket
@@ -89,10 +89,54 @@ func (a *audit) forceStart() {
 		}
 		return true
 	})
+	a.stillWhole(kept)
+	a.dropAll("", churned)
 	for _, p := range lost {
 		a.mustRun("node", "remove", p.URL)
 	}
 	a.strike(random, target{"all nodes", targets[1].processes, harms[:1]}) // the pause must not come back
+}
+
+// keepWhatIsWhole ends all holds, and the snapshots that have lost bytes. Of the
+// others, half stay, and half are deleted under a new hold.
+func (a *audit) keepWhatIsWhole() (kept []granted) {
+	a.dropAll("", "none")
+	keeper := a.register("keeper", token())
+	for i, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": churned}) {
+		var vm granted
+		if a.call("Pin", fields{"token": token(), "holder": keeper, "snapshot": s.ID, "presign": true}, &vm) != "" {
+			a.remove(s.ID)
+			continue
+		}
+		whole := a.readsWhole(vm)
+		if !whole || i%2 == 0 {
+			a.remove(s.ID)
+		}
+		if !whole || i%2 == 1 {
+			a.must("Release", fields{"hold": vm.Hold.ID}, nil)
+			vm.Hold.Released = true
+		}
+		if vm.Snapshot = s; whole {
+			kept = append(kept, vm)
+		}
+	}
+	return kept
+}
+
+func (a *audit) readsWhole(vm granted) bool {
+	return !slices.ContainsFunc(vm.Chain, func(l layer) bool { return !a.fetch(l, l.Spec.SHA256) })
+}
+
+func (a *audit) stillWhole(kept []granted) {
+	for _, vm := range kept {
+		whole := a.readsWhole(vm)
+		if !whole && vm.Hold.Released && slices.ContainsFunc(a.soFar().of("delete"), func(e event) bool { return e.Snapshot == vm.Snapshot.ID }) &&
+			a.call("GetSnapshot", fields{"snapshot": vm.Snapshot.ID}, nil) != "" {
+			continue // one of the last jobs has deleted it
+		}
+		a.expect("forced", "the resume leaves a chain whole", whole, true)
+	}
+	a.expect("forced", "chains were kept", len(kept) > 10, true)
 }
 
 // deletesNothing requires that every shard says why it is paused, and that no object has gone.
@@ -207,6 +251,38 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 	c.release(draft.Hold.ID)
 	time.Sleep(5 * time.Second) // for the collector to do its worst
 	for i, l := range child.head.chain() {
+		a.fetch(vm.Chain[i], l.sum)
+	}
+	a.judge(t, "hold", "fetch")
+}
+
+// TestForcedStartThatLosesAHost forces shard 0 from a log that lacks a host's
+// registration. That host pins again, as it is told to. Its hold must outlast
+// the fence of another host, which registers after the resume.
+func TestForcedStartThatLosesAHost(t *testing.T) {
+	a := &audit{}
+	a.start(t, local.Options{})
+	c := a.newChurn()
+	time.Sleep(time.Second) // for every replica to have the templates
+	a.cluster.Nodes()[0].Kill()
+	j, s := job{churn: c, holder: a.register("forgotten", token())}, c.templates[0]
+	a.forceFromFirstNode("l0")
+
+	a.mustRun("fsck")
+	var vm granted
+	a.await("the host pins again", func() (ok bool) {
+		if vm, ok = j.pin(s.id, s.head); !ok { // it may be told to register again
+			j.holder = a.register("forgotten", token())
+		}
+		return ok
+	})
+	a.mustRun("gc", "resume")
+	other := a.register("newcomer", token())
+	t.Logf("the two hosts are %s and %s", j.holder, other)
+	a.must("FenceHost", fields{"holder": other}, nil) // not on record, where it would excuse the loss
+	c.remove(s.id)
+	time.Sleep(5 * time.Second) // for the collector to do its worst
+	for i, l := range s.head.chain() {
 		a.fetch(vm.Chain[i], l.sum)
 	}
 	a.judge(t, "hold", "fetch")
