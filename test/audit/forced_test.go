@@ -136,7 +136,7 @@ func (a *audit) stillWhole(kept []granted) {
 		}
 		a.expect("forced", "the resume leaves a chain whole", whole, true)
 	}
-	a.expect("forced", "chains were kept", len(kept) > 10, true)
+	a.expect("forced", fmt.Sprint(len(kept), " chains were kept"), len(kept) > 10, true)
 }
 
 // deletesNothing requires that every shard says why it is paused, and that no object has gone.
