@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -286,6 +287,30 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 		a.fetch(vm.Chain[i], l.sum)
 	}
 	a.judge(t, "hold", "fetch")
+}
+
+// TestForcedStartThatLosesASilentHost has a holder that shard 0 has forgotten
+// send a heartbeat, and fall silent. The agent must still be run.
+func TestForcedStartThatLosesASilentHost(t *testing.T) {
+	a := startWatched(t, config.EngineRaft, 0)
+	var living []string
+	for i := range 6 { // so that the silent are few
+		living = append(living, a.register(fmt.Sprint("living", i), "1"))
+	}
+	time.Sleep(time.Second) // for every replica to have them
+	a.cluster.Nodes()[0].Kill()
+	forgotten := a.register("forgotten", "1")
+	a.forceFromFirstNode("l0")
+
+	a.mustRun("fsck")
+	a.call("Heartbeat", fields{"holder": forgotten}, nil) // it may be refused
+	a.mustRun("gc", "resume")
+	a.beat(a.register(mute, "1"))
+	for began := time.Now(); len(a.soFar().of("agent")) == 0; time.Sleep(silence / 10) {
+		if each(living, a.beat); time.Since(began) > time.Minute {
+			t.Fatal("the fence agent was not run for any silent host")
+		}
+	}
 }
 
 // forceFromFirstNode forces one shard from the first node, which is down and
