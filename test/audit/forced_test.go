@@ -195,7 +195,7 @@ func TestForcedStartOfAParentsShard(t *testing.T) {
 	for i, l := range child.head.chain() {
 		a.fetch(vm.Chain[i], l.sum)
 	}
-	a.judge(t, "hold", "fetch")
+	a.judgeSinceTheForce(t)
 }
 
 // TestForcedStartThatLosesASeal forces one shard from a log that has a parent,
@@ -254,7 +254,7 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 	for i, l := range child.head.chain() {
 		a.fetch(vm.Chain[i], l.sum)
 	}
-	a.judge(t, "hold", "fetch")
+	a.judgeSinceTheForce(t)
 }
 
 // TestForcedStartThatLosesAHost forces shard 0 from a log that lacks a host's
@@ -286,7 +286,7 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 	for i, l := range s.head.chain() {
 		a.fetch(vm.Chain[i], l.sum)
 	}
-	a.judge(t, "hold", "fetch")
+	a.judgeSinceTheForce(t)
 }
 
 // TestForcedStartThatLosesASilentHost has a holder that shard 0 has forgotten
@@ -326,4 +326,14 @@ func (a *audit) forceFromFirstNode(shard string) {
 	})
 	a.local(a.startAll(nil)) // so the other shards have all their disks
 	a.events = a.soFar().of("layer", "await", "call")
+}
+
+// judgeSinceTheForce leaves out the late retries whose first answers
+// forceFromFirstNode forgot, since there is nothing to compare them with.
+func (a *audit) judgeSinceTheForce(t *testing.T) {
+	r := a.soFar()
+	a.events = r.where(func(e event) bool {
+		return e.Op != "again" || slices.ContainsFunc(r.of("hold", "add", "save"), func(first event) bool { return first.Token == e.Token })
+	})
+	a.judge(t, "hold", "fetch")
 }
