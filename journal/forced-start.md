@@ -25,7 +25,8 @@ trusted shard 0's list of shards, which may itself have gone back. Now it asks t
 
 **A third reviewer found an older hole,** at 7997535. A forced shard 0 forgot the last hosts that had registered, and gave their IDs to the next. Fencing one then ended the other's holds
 (`TestForcedStartThatLosesAHost`). Now it skips 65,536 numbers, and a forgotten ID can still be fenced. That is a bound and not a proof: it fails if more hosts than that registered in the lost commits, or if a second
-forced start goes back to before the first. Three reviews found three holes here, so **expect more**.
+forced start goes back to before the first. A heartbeat from such an ID also stopped the fence agent for every host, until the holder got a row with no host.
+Each of three reviews found something here, so **expect more**.
 
 ## What is left
 

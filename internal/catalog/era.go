@@ -38,6 +38,13 @@ const othersEra = 0
 
 func eraKey(era uint64) key { return in(tableEra).serial(era) }
 
+// recall gives a row, with no host, to a holder that shard 0 issued and has forgotten.
+func (tx *Tx) recall(id ids.Holder) {
+	if k := in(tableHolder).holder(id.Number); !tx.has(k) {
+		tx.put(k, &Holder{ID: id})
+	}
+}
+
 // MayLackLinks reports whether the collector must wait for RegainedLinks.
 func (tx *Tx) MayLackLinks(era uint64) bool {
 	regained, _ := tx.raw(eraKey(era))

@@ -116,9 +116,7 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 	if !tx.Issued(id) {
 		return false, UnknownHolder
 	}
-	if k := in(tableHolder).holder(id.Number); !tx.has(k) { // a forced start has lost it, and its holds elsewhere remain
-		tx.put(k, &Holder{ID: id})
-	}
+	tx.recall(id)
 	if h := tx.holder(id.Number); !h.Fenced {
 		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.env.Now
 		tx.put(in(tableHolder).holder(id.Number), &h)

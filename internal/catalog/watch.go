@@ -42,6 +42,7 @@ func (v *View) AllWatched() (all []Watched) {
 func (tx *Tx) Heard(holder ids.Holder) error {
 	err := tx.admit(holder)
 	if err == nil {
+		tx.recall(holder)
 		tx.put(watchedKey(holder.Number), &Watched{})
 	}
 	return err
@@ -69,6 +70,10 @@ func (tx *Tx) Fenceable(holder uint32) (Holder, bool) {
 		return Holder{}, false
 	}
 	h := tx.holder(holder)
+	if h.Host == "" {
+		tx.NotFenced(holder, "the agent was not run, because a forced start has lost the host's name")
+		return Holder{}, false
+	}
 	lives, _ := tx.Holders([]byte(tx.State.Secret), h.Host, ids.Holder{}, math.MaxInt) // only a page's start can be refused
 	for _, other := range lives {
 		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || other.ID.Number > holder) {
