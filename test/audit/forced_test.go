@@ -305,10 +305,15 @@ func TestForcedStartThatLosesASilentHost(t *testing.T) {
 	a.mustRun("fsck")
 	a.call("Heartbeat", fields{"holder": forgotten}, nil) // it may be refused
 	a.mustRun("gc", "resume")
-	a.beat(a.register(mute, "1"))
-	for began := time.Now(); len(a.soFar().of("agent")) == 0; time.Sleep(silence / 10) {
+	a.beat(a.register(dying, "1"))
+	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
 		if each(living, a.beat); time.Since(began) > time.Minute {
-			t.Fatal("the fence agent was not run for any silent host")
+			t.Fatal("the silent host was not fenced")
+		}
+	}
+	for _, e := range a.soFar().of("agent") {
+		if e.Name != dying {
+			t.Errorf("the agent was run for %s, of host %q", e.Holder, e.Name)
 		}
 	}
 }
