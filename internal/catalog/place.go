@@ -23,8 +23,11 @@ const (
 // place chooses the shard for a new root, or for a new child. The choice is
 // recorded under the token, so it need not be repeatable.
 func (tx *Tx) place(token ids.Token, parent Layer) ids.Shard {
-	to := ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(max(tx.State.Shards, 1)))
-	if tx.State.Shards < 2 || to == tx.shard || !tx.worthForwarding(to) {
+	if tx.State.Shards < 2 {
+		return tx.shard
+	}
+	to := ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
+	if to == tx.shard || !tx.worthForwarding(to) {
 		return tx.shard
 	}
 	if parent.ID.Serial != 0 && (parent.State != Sealed || !tx.isPopular(parent.ID.Serial)) {

@@ -48,8 +48,8 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 
 // JoinShard lists a shard and returns a page of fences. It runs on shard 0.
 func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
-	if req.Shard >= ids.MaxShards {
-		return nil, api.Errorf(api.InvalidArgument, "shard: use less than %d", ids.MaxShards)
+	if err := checkListable(req.Shard); err != nil {
+		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.JoinShardResponse, error) {
 		tx.ListShard(ids.Shard(req.Shard))
@@ -58,6 +58,13 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 			Fenced: tx.Fenced(req.AfterHolder, maxPage),
 		}, nil
 	})
+}
+
+func checkListable(shard uint32) error {
+	if shard >= ids.MaxShards {
+		return api.Errorf(api.InvalidArgument, "shard: use less than %d", ids.MaxShards)
+	}
+	return nil
 }
 
 // CountShards returns the length of the list. It runs on shard 0.

@@ -12,8 +12,8 @@ import (
 
 // CompareLoads notes one shard's load, and returns all. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	if req.Shard >= ids.MaxShards {
-		return nil, api.Errorf(api.InvalidArgument, "shard: use less than %d", ids.MaxShards)
+	if err := checkListable(req.Shard); err != nil {
+		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
 		tx.ListShard(ids.Shard(req.Shard)) // in case a forced start has lost its joining

@@ -191,10 +191,7 @@ func TestForcedStartOfAParentsShard(t *testing.T) {
 	})
 	a.mustRun("gc", "resume")
 	c.remove(parent.id)
-	time.Sleep(5 * time.Second) // for the collector to do its worst
-	for i, l := range child.head.chain() {
-		a.fetch(vm.Chain[i], l.sum)
-	}
+	a.fetchAfterCollection(vm, child)
 	a.judgeSinceTheForce(t)
 }
 
@@ -250,10 +247,7 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 		c.remove(s.id)
 	}
 	c.release(draft.Hold.ID)
-	time.Sleep(5 * time.Second) // for the collector to do its worst
-	for i, l := range child.head.chain() {
-		a.fetch(vm.Chain[i], l.sum)
-	}
+	a.fetchAfterCollection(vm, child)
 	a.judgeSinceTheForce(t)
 }
 
@@ -282,10 +276,7 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 	t.Logf("the two hosts are %s and %s", j.holder, other)
 	a.must("FenceHost", fields{"holder": other}, nil) // not on record, where it would excuse the loss
 	c.remove(s.id)
-	time.Sleep(5 * time.Second) // for the collector to do its worst
-	for i, l := range s.head.chain() {
-		a.fetch(vm.Chain[i], l.sum)
-	}
+	a.fetchAfterCollection(vm, s)
 	a.judgeSinceTheForce(t)
 }
 
@@ -341,4 +332,12 @@ func (a *audit) judgeSinceTheForce(t *testing.T) {
 		return e.Op != "again" || slices.ContainsFunc(r.of("hold", "add", "save"), func(first event) bool { return first.Token == e.Token })
 	})
 	a.judge(t, "hold", "fetch")
+}
+
+// fetchAfterCollection reads a held chain, once the collector has had time to do its worst.
+func (a *audit) fetchAfterCollection(vm granted, s saved) {
+	time.Sleep(5 * time.Second)
+	for i, l := range s.head.chain() {
+		a.fetch(vm.Chain[i], l.sum)
+	}
 }
