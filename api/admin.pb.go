@@ -168,7 +168,7 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 type ResumeCollectorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted; also accepts the orphans of a forced start
+	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,8 +1081,8 @@ func (x *BackUpShardResponse) GetBytes() int64 {
 	return 0
 }
 
-// Makes the shards of a restored catalog agree with each other and with the bucket, and then lets
-// them grant. It can be cut short and repeated.
+// After a restore or a forced start, makes the shards agree with each other and with the bucket, and
+// then lets them grant. It can be cut short and repeated.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1121,7 +1121,7 @@ func (*SettleRequest) Descriptor() ([]byte, []int) {
 
 type SettleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Dropped             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"` // in order; empty if there was nothing to settle
+	Shards        []*Dropped             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"` // in order; empty unless such a shard waits to be resumed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,7 +1163,7 @@ func (x *SettleResponse) GetShards() []*Dropped {
 	return nil
 }
 
-// What a shard had in the backup, and has no more.
+// What settling has taken from a shard.
 type Dropped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`

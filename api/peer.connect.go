@@ -44,8 +44,6 @@ const (
 	PeerServicePinForLinkProcedure = "/tidemark.v1.PeerService/PinForLink"
 	// PeerServiceReleaseLinkProcedure is the fully-qualified name of the PeerService's ReleaseLink RPC.
 	PeerServiceReleaseLinkProcedure = "/tidemark.v1.PeerService/ReleaseLink"
-	// PeerServiceRenewLinksProcedure is the fully-qualified name of the PeerService's RenewLinks RPC.
-	PeerServiceRenewLinksProcedure = "/tidemark.v1.PeerService/RenewLinks"
 	// PeerServiceCountShardsProcedure is the fully-qualified name of the PeerService's CountShards RPC.
 	PeerServiceCountShardsProcedure = "/tidemark.v1.PeerService/CountShards"
 	// PeerServiceCompareLoadsProcedure is the fully-qualified name of the PeerService's CompareLoads
@@ -60,6 +58,10 @@ const (
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
 	// PeerServiceSettleShardProcedure is the fully-qualified name of the PeerService's SettleShard RPC.
 	PeerServiceSettleShardProcedure = "/tidemark.v1.PeerService/SettleShard"
+	// PeerServiceRemindProcedure is the fully-qualified name of the PeerService's Remind RPC.
+	PeerServiceRemindProcedure = "/tidemark.v1.PeerService/Remind"
+	// PeerServiceFindLinksProcedure is the fully-qualified name of the PeerService's FindLinks RPC.
+	PeerServiceFindLinksProcedure = "/tidemark.v1.PeerService/FindLinks"
 	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
 	// RPC.
 	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
@@ -92,13 +94,14 @@ type PeerServiceClient interface {
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
-	RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
+	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
+	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -145,12 +148,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
 			connect.WithClientOptions(opts...),
 		),
-		renewLinks: connect.NewClient[RenewLinksRequest, RenewLinksResponse](
-			httpClient,
-			baseURL+PeerServiceRenewLinksProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("RenewLinks")),
-			connect.WithClientOptions(opts...),
-		),
 		countShards: connect.NewClient[CountShardsRequest, CountShardsResponse](
 			httpClient,
 			baseURL+PeerServiceCountShardsProcedure,
@@ -185,6 +182,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceSettleShardProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
+			connect.WithClientOptions(opts...),
+		),
+		remind: connect.NewClient[RemindRequest, RemindResponse](
+			httpClient,
+			baseURL+PeerServiceRemindProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("Remind")),
+			connect.WithClientOptions(opts...),
+		),
+		findLinks: connect.NewClient[FindLinksRequest, FindLinksResponse](
+			httpClient,
+			baseURL+PeerServiceFindLinksProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
 			connect.WithClientOptions(opts...),
 		),
 		describeNode: connect.NewClient[DescribeNodeRequest, NodeStatus](
@@ -250,13 +259,14 @@ type peerServiceClient struct {
 	settleForwards     *connect.Client[SettleForwardsRequest, SettleForwardsResponse]
 	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink        *connect.Client[ReleaseRequest, ReleaseResponse]
-	renewLinks         *connect.Client[RenewLinksRequest, RenewLinksResponse]
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
 	compareLoads       *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
 	settleShard        *connect.Client[SettleShardRequest, SettleShardResponse]
+	remind             *connect.Client[RemindRequest, RemindResponse]
+	findLinks          *connect.Client[FindLinksRequest, FindLinksResponse]
 	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
 	readKeepers        *connect.Client[ReadKeepersRequest, ReadKeepersResponse]
 	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
@@ -298,15 +308,6 @@ func (c *peerServiceClient) PinForLink(ctx context.Context, req *PinForLinkReque
 // ReleaseLink calls tidemark.v1.PeerService.ReleaseLink.
 func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseRequest) (*ReleaseResponse, error) {
 	response, err := c.releaseLink.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// RenewLinks calls tidemark.v1.PeerService.RenewLinks.
-func (c *peerServiceClient) RenewLinks(ctx context.Context, req *RenewLinksRequest) (*RenewLinksResponse, error) {
-	response, err := c.renewLinks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -361,6 +362,24 @@ func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest
 // SettleShard calls tidemark.v1.PeerService.SettleShard.
 func (c *peerServiceClient) SettleShard(ctx context.Context, req *SettleShardRequest) (*SettleShardResponse, error) {
 	response, err := c.settleShard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Remind calls tidemark.v1.PeerService.Remind.
+func (c *peerServiceClient) Remind(ctx context.Context, req *RemindRequest) (*RemindResponse, error) {
+	response, err := c.remind.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindLinks calls tidemark.v1.PeerService.FindLinks.
+func (c *peerServiceClient) FindLinks(ctx context.Context, req *FindLinksRequest) (*FindLinksResponse, error) {
+	response, err := c.findLinks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -454,13 +473,14 @@ type PeerServiceHandler interface {
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
-	RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
+	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
+	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -503,12 +523,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceRenewLinksHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceRenewLinksProcedure,
-		svc.RenewLinks,
-		connect.WithSchema(peerServiceMethods.ByName("RenewLinks")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceCountShardsHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceCountShardsProcedure,
 		svc.CountShards,
@@ -543,6 +557,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceSettleShardProcedure,
 		svc.SettleShard,
 		connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceRemindHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceRemindProcedure,
+		svc.Remind,
+		connect.WithSchema(peerServiceMethods.ByName("Remind")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindLinksHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindLinksProcedure,
+		svc.FindLinks,
+		connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceDescribeNodeHandler := connect.NewUnaryHandlerSimple(
@@ -609,8 +635,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServicePinForLinkHandler.ServeHTTP(w, r)
 		case PeerServiceReleaseLinkProcedure:
 			peerServiceReleaseLinkHandler.ServeHTTP(w, r)
-		case PeerServiceRenewLinksProcedure:
-			peerServiceRenewLinksHandler.ServeHTTP(w, r)
 		case PeerServiceCountShardsProcedure:
 			peerServiceCountShardsHandler.ServeHTTP(w, r)
 		case PeerServiceCompareLoadsProcedure:
@@ -623,6 +647,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListHostsHandler.ServeHTTP(w, r)
 		case PeerServiceSettleShardProcedure:
 			peerServiceSettleShardHandler.ServeHTTP(w, r)
+		case PeerServiceRemindProcedure:
+			peerServiceRemindHandler.ServeHTTP(w, r)
+		case PeerServiceFindLinksProcedure:
+			peerServiceFindLinksHandler.ServeHTTP(w, r)
 		case PeerServiceDescribeNodeProcedure:
 			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
 		case PeerServiceReadKeepersProcedure:
@@ -666,10 +694,6 @@ func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReleaseLink is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) RenewLinks(context.Context, *RenewLinksRequest) (*RenewLinksResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RenewLinks is not implemented"))
-}
-
 func (UnimplementedPeerServiceHandler) CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CountShards is not implemented"))
 }
@@ -692,6 +716,14 @@ func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequ
 
 func (UnimplementedPeerServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SettleShard is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) Remind(context.Context, *RemindRequest) (*RemindResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.Remind is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindLinks is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error) {

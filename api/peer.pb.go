@@ -226,119 +226,6 @@ func (x *PinForLinkRequest) GetLayer() string {
 	return ""
 }
 
-// Has a page of a shard's links pin their parents again, on a shard that was forced to start.
-type RenewLinksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Forced        uint32                 `protobuf:"varint,2,opt,name=forced,proto3" json:"forced,omitempty"`
-	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"` // the serial of a parent
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenewLinksRequest) Reset() {
-	*x = RenewLinksRequest{}
-	mi := &file_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenewLinksRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenewLinksRequest) ProtoMessage() {}
-
-func (x *RenewLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenewLinksRequest.ProtoReflect.Descriptor instead.
-func (*RenewLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RenewLinksRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *RenewLinksRequest) GetForced() uint32 {
-	if x != nil {
-		return x.Forced
-	}
-	return 0
-}
-
-func (x *RenewLinksRequest) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-type RenewLinksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`      // 0 after the last page
-	Orphans       []string               `protobuf:"bytes,2,rep,name=orphans,proto3" json:"orphans,omitempty"` // layers whose parents cannot be pinned
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenewLinksResponse) Reset() {
-	*x = RenewLinksResponse{}
-	mi := &file_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenewLinksResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenewLinksResponse) ProtoMessage() {}
-
-func (x *RenewLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenewLinksResponse.ProtoReflect.Descriptor instead.
-func (*RenewLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RenewLinksResponse) GetNext() uint64 {
-	if x != nil {
-		return x.Next
-	}
-	return 0
-}
-
-func (x *RenewLinksResponse) GetOrphans() []string {
-	if x != nil {
-		return x.Orphans
-	}
-	return nil
-}
-
 type CountShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -347,7 +234,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +246,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +259,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type CountShardsResponse struct {
@@ -384,7 +271,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +283,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +296,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -431,7 +318,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +330,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +343,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -490,7 +377,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +389,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +402,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -543,7 +430,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +442,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +455,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -597,7 +484,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +496,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +509,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -663,7 +550,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +562,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +575,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -713,7 +600,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +612,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +625,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -751,7 +638,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +650,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +663,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -796,7 +683,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +695,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +708,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -839,17 +726,20 @@ func (x *ListHostsResponse) GetMore() bool {
 }
 
 // A step of Settle. It is not for admins, because finishing too soon lets a layer be deleted early.
+// With neither step, it only asks.
 type SettleShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	FinishAt      *int64                 `protobuf:"varint,2,opt,name=finish_at,json=finishAt,proto3,oneof" json:"finish_at,omitempty"` // makes no pass, and lets the shard grant if it has these `changes`
+	Mend          bool                   `protobuf:"varint,3,opt,name=mend,proto3" json:"mend,omitempty"`                         // one page of a pass
+	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
+	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // lets the shard grant, if it has this stamp
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +751,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +764,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -884,9 +774,23 @@ func (x *SettleShardRequest) GetShard() uint32 {
 	return 0
 }
 
-func (x *SettleShardRequest) GetFinishAt() int64 {
-	if x != nil && x.FinishAt != nil {
-		return *x.FinishAt
+func (x *SettleShardRequest) GetMend() bool {
+	if x != nil {
+		return x.Mend
+	}
+	return false
+}
+
+func (x *SettleShardRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *SettleShardRequest) GetFinishAt() uint64 {
+	if x != nil {
+		return x.FinishAt
 	}
 	return 0
 }
@@ -894,16 +798,18 @@ func (x *SettleShardRequest) GetFinishAt() int64 {
 type SettleShardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unsettled     bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`   // exact on shard 0
-	Changes       int64                  `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"` // since the restore
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
+	Stamp         uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`   // new after each change
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
+	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +821,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +834,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -945,9 +851,9 @@ func (x *SettleShardResponse) GetShards() uint32 {
 	return 0
 }
 
-func (x *SettleShardResponse) GetChanges() int64 {
+func (x *SettleShardResponse) GetStamp() uint64 {
 	if x != nil {
-		return x.Changes
+		return x.Stamp
 	}
 	return 0
 }
@@ -955,6 +861,323 @@ func (x *SettleShardResponse) GetChanges() int64 {
 func (x *SettleShardResponse) GetDropped() *Dropped {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *SettleShardResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *SettleShardResponse) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
+}
+
+// A link's pin.
+type Link struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	ParentShard   uint32                 `protobuf:"varint,2,opt,name=parent_shard,json=parentShard,proto3" json:"parent_shard,omitempty"`
+	ParentSerial  uint64                 `protobuf:"varint,3,opt,name=parent_serial,json=parentSerial,proto3" json:"parent_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Link) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Link) GetParentShard() uint32 {
+	if x != nil {
+		return x.ParentShard
+	}
+	return 0
+}
+
+func (x *Link) GetParentSerial() uint64 {
+	if x != nil {
+		return x.ParentSerial
+	}
+	return 0
+}
+
+// What the caller counts on this shard for, and either of them may have lost.
+type RemindRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`         // to pin again
+	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to stamp again
+	Ticket        uint64                 `protobuf:"varint,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
+	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"` // that have holds; only for shard 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemindRequest) Reset() {
+	*x = RemindRequest{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemindRequest) ProtoMessage() {}
+
+func (x *RemindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemindRequest.ProtoReflect.Descriptor instead.
+func (*RemindRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RemindRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RemindRequest) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *RemindRequest) GetNamed() []uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *RemindRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *RemindRequest) GetFenced() []uint32 {
+	if x != nil {
+		return x.Fenced
+	}
+	return nil
+}
+
+func (x *RemindRequest) GetHolders() []uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type RemindResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`     // these tokens can get no hold
+	Orphaned      []*Link                `protobuf:"bytes,2,rep,name=orphaned,proto3" json:"orphaned,omitempty"` // these parents can get none
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"` // of `named`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemindResponse) Reset() {
+	*x = RemindResponse{}
+	mi := &file_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemindResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemindResponse) ProtoMessage() {}
+
+func (x *RemindResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemindResponse.ProtoReflect.Descriptor instead.
+func (*RemindResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RemindResponse) GetUnheld() []*Link {
+	if x != nil {
+		return x.Unheld
+	}
+	return nil
+}
+
+func (x *RemindResponse) GetOrphaned() []*Link {
+	if x != nil {
+		return x.Orphaned
+	}
+	return nil
+}
+
+func (x *RemindResponse) GetGone() []uint64 {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+// This shard once made these pins. What are its links to those parents now?
+type FindLinksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLinksRequest) Reset() {
+	*x = FindLinksRequest{}
+	mi := &file_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLinksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLinksRequest) ProtoMessage() {}
+
+func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
+func (*FindLinksRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FindLinksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindLinksRequest) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+type FindLinksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"` // one for each, with a token of zeros if there is none; empty while it is paused
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLinksResponse) Reset() {
+	*x = FindLinksResponse{}
+	mi := &file_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLinksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLinksResponse) ProtoMessage() {}
+
+func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
+func (*FindLinksResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindLinksResponse) GetPresent() []*Link {
+	if x != nil {
+		return x.Present
 	}
 	return nil
 }
@@ -968,7 +1191,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1203,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1216,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -1007,7 +1230,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1242,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1255,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -1058,7 +1281,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1293,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1306,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -1105,7 +1328,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1340,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1353,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -1171,7 +1394,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1406,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1419,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -1222,7 +1445,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1457,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1470,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1267,7 +1490,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1502,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1515,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1319,7 +1542,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1554,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1567,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1372,7 +1595,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1607,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1620,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1425,7 +1648,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1660,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1673,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1475,7 +1698,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1710,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1723,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1514,7 +1737,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1749,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1762,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1566,7 +1789,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1801,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1814,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1624,14 +1847,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asettled\x18\x01 \x03(\fR\asettled\"?\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05layer\x18\x02 \x01(\tR\x05layer\"W\n" +
-	"\x11RenewLinksRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06forced\x18\x02 \x01(\rR\x06forced\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"B\n" +
-	"\x12RenewLinksResponse\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
-	"\aorphans\x18\x02 \x03(\tR\aorphans\"\x14\n" +
+	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\"S\n" +
@@ -1658,17 +1874,39 @@ const file_peer_proto_rawDesc = "" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"Z\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"u\n" +
 	"\x12SettleShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
-	"\tfinish_at\x18\x02 \x01(\x03H\x00R\bfinishAt\x88\x01\x01B\f\n" +
-	"\n" +
-	"_finish_at\"\x95\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04mend\x18\x03 \x01(\bR\x04mend\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xc2\x01\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\x03R\achanges\x12.\n" +
-	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"\x15\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\x12.\n" +
+	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12\x12\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
+	"\tunder_way\x18\x06 \x01(\bR\bunderWay\"d\n" +
+	"\x04Link\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
+	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xae\x01\n" +
+	"\rRemindRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
+	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
+	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\"~\n" +
+	"\x0eRemindResponse\x12)\n" +
+	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12-\n" +
+	"\borphaned\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\borphaned\x12\x12\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\"Q\n" +
+	"\x10FindLinksRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\"@\n" +
+	"\x11FindLinksResponse\x12+\n" +
+	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\"\x15\n" +
 	"\x13DescribeNodeRequest\"B\n" +
 	"\x12ReadKeepersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1706,21 +1944,21 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc5\f\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\x85\r\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12H\n" +
-	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12M\n" +
-	"\n" +
-	"RenewLinks\x12\x1e.tidemark.v1.RenewLinksRequest\x1a\x1f.tidemark.v1.RenewLinksResponse\x12P\n" +
+	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
 	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12P\n" +
-	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12I\n" +
+	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12A\n" +
+	"\x06Remind\x12\x1a.tidemark.v1.RemindRequest\x1a\x1b.tidemark.v1.RemindResponse\x12J\n" +
+	"\tFindLinks\x12\x1d.tidemark.v1.FindLinksRequest\x1a\x1e.tidemark.v1.FindLinksResponse\x12I\n" +
 	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12P\n" +
 	"\vReadKeepers\x12\x1f.tidemark.v1.ReadKeepersRequest\x1a .tidemark.v1.ReadKeepersResponse\x12J\n" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
@@ -1743,112 +1981,122 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
 	(*SettleForwardsResponse)(nil),    // 2: tidemark.v1.SettleForwardsResponse
 	(*PinForLinkRequest)(nil),         // 3: tidemark.v1.PinForLinkRequest
-	(*RenewLinksRequest)(nil),         // 4: tidemark.v1.RenewLinksRequest
-	(*RenewLinksResponse)(nil),        // 5: tidemark.v1.RenewLinksResponse
-	(*CountShardsRequest)(nil),        // 6: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 7: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 8: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 9: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 10: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 11: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 12: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 13: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 14: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 15: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 16: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 17: tidemark.v1.SettleShardResponse
-	(*DescribeNodeRequest)(nil),       // 18: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 19: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 20: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 21: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 22: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 23: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 24: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 25: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 26: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 27: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 28: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 29: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 30: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 32: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 33: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 34: tidemark.v1.Relative
-	(*Hold)(nil),                      // 35: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 36: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 37: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 38: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 39: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 40: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 41: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 42: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 43: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 44: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 45: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 46: tidemark.v1.ListSnapshotsResponse
+	(*CountShardsRequest)(nil),        // 4: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),       // 5: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                 // 6: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 7: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 8: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 9: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 10: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 11: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 12: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 13: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 14: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 15: tidemark.v1.SettleShardResponse
+	(*Link)(nil),                      // 16: tidemark.v1.Link
+	(*RemindRequest)(nil),             // 17: tidemark.v1.RemindRequest
+	(*RemindResponse)(nil),            // 18: tidemark.v1.RemindResponse
+	(*FindLinksRequest)(nil),          // 19: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),         // 20: tidemark.v1.FindLinksResponse
+	(*DescribeNodeRequest)(nil),       // 21: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 22: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 23: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 24: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 25: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 26: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 27: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 28: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 29: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 30: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 31: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 32: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 33: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 34: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 35: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 36: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 37: tidemark.v1.Relative
+	(*Hold)(nil),                      // 38: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 39: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 40: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 41: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 42: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 43: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 44: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 45: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 46: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 47: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 48: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 49: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	32, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	8,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	33, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	21, // 3: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	34, // 4: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	35, // 5: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	31, // 6: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	36, // 7: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	37, // 8: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	38, // 9: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 10: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	1,  // 11: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	3,  // 12: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	39, // 13: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 14: tidemark.v1.PeerService.RenewLinks:input_type -> tidemark.v1.RenewLinksRequest
-	6,  // 15: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	8,  // 16: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	10, // 17: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	12, // 18: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	14, // 19: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	16, // 20: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	18, // 21: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	19, // 22: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	22, // 23: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	24, // 24: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	26, // 25: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	27, // 26: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	27, // 27: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	29, // 28: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	30, // 29: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	40, // 30: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 31: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	41, // 32: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	42, // 33: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 34: tidemark.v1.PeerService.RenewLinks:output_type -> tidemark.v1.RenewLinksResponse
-	7,  // 35: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	9,  // 36: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	11, // 37: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	13, // 38: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	15, // 39: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	17, // 40: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	43, // 41: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	20, // 42: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	23, // 43: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	25, // 44: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	44, // 45: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	28, // 46: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	28, // 47: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	45, // 48: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	46, // 49: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	30, // [30:50] is the sub-list for method output_type
-	10, // [10:30] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	35, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	6,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	36, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	16, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
+	16, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
+	16, // 5: tidemark.v1.RemindResponse.orphaned:type_name -> tidemark.v1.Link
+	16, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	16, // 7: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	24, // 8: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	37, // 9: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	38, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	34, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	39, // 12: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	40, // 13: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	41, // 14: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 15: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	1,  // 16: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	3,  // 17: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	42, // 18: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	4,  // 19: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	6,  // 20: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	8,  // 21: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	10, // 22: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	12, // 23: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	14, // 24: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	17, // 25: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	19, // 26: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	21, // 27: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	22, // 28: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	25, // 29: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	27, // 30: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	29, // 31: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	30, // 32: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	30, // 33: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	32, // 34: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	33, // 35: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	43, // 36: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	2,  // 37: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	44, // 38: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	45, // 39: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	5,  // 40: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	7,  // 41: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	9,  // 42: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	11, // 43: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	13, // 44: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	15, // 45: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	18, // 46: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	20, // 47: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	46, // 48: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	23, // 49: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	26, // 50: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	28, // 51: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	47, // 52: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	31, // 53: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	31, // 54: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	48, // 55: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	49, // 56: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	36, // [36:57] is the sub-list for method output_type
+	15, // [15:36] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1859,14 +2107,13 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
-	file_peer_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -82,9 +82,10 @@ func forcePlan(stalled []cluster.Override) string {
 	}
 	return plan.String() + `
 Whatever was acknowledged after those entries is lost for good:
-  - published snapshots vanish;
+  - published snapshots vanish, and so do their descendants on other shards;
   - holds vanish, so layers that a running VM reads can be deleted;
-  - deleted snapshots return without their bytes, and fenced holders are let in again.
-Deletion pauses on these shards. Run "tidemark fsck", and have hosts pin again what
-they use, before "tidemark gc resume".`
+  - deleted snapshots return, if they still have their bytes.
+These shards grant again once they have checked themselves against the bucket and
+every other shard. Their deletion pauses. Run "tidemark fsck", and have hosts pin
+again what they use, before "tidemark gc resume".`
 }

@@ -18,13 +18,14 @@ func init() {
 minutes. It exits with 5 if it finds a problem. A shard that has lost an object
 also stops deleting, until gc resume. Strays are no problem: they are removed.
 
-After a restore it first settles the catalog, which until then grants nothing.`,
+After a restore or force-start it first settles the shards, which until then
+grant nothing, and says what that has dropped.`,
 		Example: `  tidemark fsck
   tidemark fsck --json | jq -r '.problems[]'`,
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		if err := settleIfRestored(ctx, cmd, r); err != nil {
+		if err := settleIfNeeded(ctx, cmd, r); err != nil {
 			return err
 		}
 		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "PROBLEMS")
@@ -48,16 +49,16 @@ After a restore it first settles the catalog, which until then grants nothing.`,
 	root.AddCommand(cmd)
 }
 
-func settleIfRestored(ctx context.Context, cmd *cobra.Command, r *remote) error {
+func settleIfNeeded(ctx context.Context, cmd *cobra.Command, r *remote) error {
 	if _, err := countShards(ctx, r); err != nil {
 		return err
 	}
 	settled, err := r.Raw().Settle(ctx, &api.SettleRequest{})
 	if err != nil {
-		return fmt.Errorf("settling the catalog, in case it was restored: %w", err)
+		return fmt.Errorf("settling the catalog, in case it was restored or forced: %w", err)
 	}
 	for shard, s := range settled.Shards {
-		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names of the backup\n",
+		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names that were not whole\n",
 			shard, s.Layers, s.Snapshots, s.Holds, s.Names)
 	}
 	return nil

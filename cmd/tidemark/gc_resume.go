@@ -10,8 +10,7 @@ import (
 
 const resumePlan = `Every object that the restored catalog does not keep will be deleted for good. That
 includes all layers made after the backup (fsck counts them as strays), and those that
-were held only by holds taken after it. Stop every VM that has not pinned its layers again.
-After a forced start, the chains that gc resume called orphans will lose their upper layers.`
+were held only by holds taken after it. Stop every VM that has not pinned its layers again.`
 
 func init() {
 	cmd := &cobra.Command{
@@ -19,11 +18,11 @@ func init() {
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
-After force-start it needs every shard, which must first pin its parents again.`,
+After force-start or a restore, run fsck first.`,
 		Example: `  tidemark gc resume`,
 		Args:    cobra.NoArgs,
 	}
-	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began, or accept the orphans of a forced start")
+	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
 		resume := func(ctx context.Context) error {
 			r.row("SHARD", "COLLECTOR")

@@ -117,7 +117,7 @@ func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 	if !maps.Equal(got, want) || tries < 10 {
 		t.Errorf("%d tries loaded %d rows, and the shard had %d when the backup began", tries, len(got), len(want))
 	}
-	if state.Paused == "" || !state.Restore.Unsettled() || state.Secret == "secret" {
+	if state.Paused == "" || !state.Recovery.Unsettled() || state.Secret == "secret" {
 		t.Errorf("the state is %+v", state)
 	}
 	// The old cluster's clock may have been centuries ahead.
@@ -135,6 +135,8 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 			tx.Pause("by an operator")
 			tx.EnterEra(era)
 			paused = tx.State.Paused
+			tx.Walked() // an unsettled shard is not backed up
+			tx.FinishSettling(tx.State.Recovery.Stamp)
 		}))
 		if strings.Contains(paused, "forced") != want {
 			t.Errorf("in era %d, the pause is %q", era, paused)

@@ -121,7 +121,7 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 		return err
 	}
 	if err := engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
-		if catalog.Import(&l.batch, key, value, l.id == 0); len(l.batch.Bytes()) < commitSize {
+		if catalog.Import(&l.batch, key, value); len(l.batch.Bytes()) < commitSize {
 			return nil
 		}
 		return l.commit()

@@ -39,18 +39,15 @@ func seal(data []byte) []byte            { return encoder().EncodeAll(data, nil)
 func unseal(data []byte) ([]byte, error) { return decoder().DecodeAll(data, nil) }
 func sum(data []byte) string             { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// A Shard does one shard's share of backing up and settling, for one epoch.
+// A Shard does one shard's share of backing up, for one epoch.
 type Shard struct {
 	ID       ids.Shard
 	Arbiter  arbiter.Arbiter
 	Store    Store
-	Peers    api.PeerServiceClient
 	Log      *slog.Logger
 	PartSize int
 	// Epoch ends with the arbiter's. A scan keeps the replica's files open, so it must end then too.
 	Epoch context.Context
-	// Walk looks for the object of every sealed layer, and reports those that are lost.
-	Walk func(context.Context) error
 }
 
 // BackUpShard copies the rows from one moment, while the shard serves.
@@ -74,8 +71,8 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	if before.Restore.Unsettled() {
-		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", catalog.ErrUnsettled)
+	if err := before.Recovery.Err(); err != nil {
+		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", err)
 	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
 		if _, err := ReadManifest(ctx, s.Store, id, ids.Shard(other)); errors.Is(err, store.ErrMissing) {

@@ -152,7 +152,7 @@ func (tx *Tx) ReportLost(id ids.Layer) (lost bool) {
 	if err != nil || l.State != Sealed {
 		return false
 	}
-	if !tx.State.Restore.Walked() { // it was deleted after the backup
+	if !tx.State.Recovery.Walked() { // it was deleted in commits that are lost
 		tx.drop(l)
 		return false
 	}

@@ -23,7 +23,7 @@ func (c Committed) Export(visit func(key, value []byte) error) (stored []byte, s
 }
 
 // Import adds an exported row to a batch for a shard that has no state yet.
-func Import(batch *engine.Batch, k, value []byte, firstShard bool) {
+func Import(batch *engine.Batch, k, value []byte) {
 	switch {
 	case k[0] == tableWatched:
 		// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
@@ -31,9 +31,6 @@ func Import(batch *engine.Batch, k, value []byte, firstShard bool) {
 	case k[0] == tableEra:
 		// The new cluster counts its forced starts from the beginning.
 		return
-	case k[0] == tableFenced && firstShard:
-		// The other shards are from earlier moments.
-		batch.Add(engine.Put, in(tableDriving).holder(key(k).holderAt(1)), nil)
 	}
 	batch.Add(engine.Put, k, value)
 }
@@ -53,7 +50,7 @@ func ImportState(batch *engine.Batch, stored []byte, generation int) error {
 	// Holder numbers that were issued after the backup will be issued again. A
 	// new secret keeps two hosts from sharing an ID, and a fence.
 	s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
-	s.Restore = Restore{generation: generation, phase: imported, before: s.nextSerial}
+	s.Recovery = Recovery{generation: generation, phase: unwalked, before: s.nextSerial}
 	s.Paused, s.Mark.After, s.Reconcile.After = restoredPause, 0, 0
 	s.Save(batch)
 	return nil
@@ -62,9 +59,9 @@ func ImportState(batch *engine.Batch, stored []byte, generation int) error {
 // ImportNothing starts a shard that is younger than the backup. If it has
 // objects all the same, it was lost whole, and they too wait for the operator.
 func ImportNothing(batch *engine.Batch, generation int, hasObjects bool) {
-	s := State{version: formatVersion, Restore: Restore{generation: generation}}
+	s := State{version: formatVersion, Recovery: Recovery{generation: generation}}
 	if hasObjects {
-		s.Restore.phase, s.Paused = settled, restoredPause
+		s.Recovery.phase, s.Paused = settled, restoredPause
 	}
 	s.Save(batch)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -43,16 +44,48 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 	if tx.get(boot, &known) {
 		return tx.holder(uint32(known.to)).ID, nil
 	}
-	if tx.State.lastHolder == math.MaxUint32 {
+	if _, due := tx.State.NextBlock(); due {
+		return ids.Holder{}, errors.New("shard 0 must first claim more holder numbers in the bucket")
+	} else if tx.State.lastHolder == math.MaxUint32 {
 		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
 	}
 	tx.State.lastHolder++
 	number := tx.State.lastHolder
 	// The home is part of the ID, so it stays when shards are added.
 	id := tx.holderID(ids.Shard(number%uint32(tx.State.Shards)), number)
-	tx.put(in(tableHolder).holder(number), &Holder{ID: id, Host: host, BootID: bootID})
-	tx.put(boot, &pointer{uint64(number)})
+	tx.putHolder(Holder{ID: id, Host: host, BootID: bootID})
 	return id, nil
+}
+
+func (tx *Tx) putHolder(h Holder) {
+	tx.put(in(tableHolder).holder(h.ID.Number), &h)
+	tx.put(in(tableBoot).text(h.Host).text(h.BootID), &pointer{uint64(h.ID.Number)})
+}
+
+// Holder numbers come in blocks, and each block after the first is claimed in the
+// bucket before it is used. So no loss of commits can give two hosts one number,
+// which would let the fence of either end the holds of both.
+const holderBlock = 1 << 16
+
+// NextBlock returns the lowest block that shard 0 could take, and whether it needs one.
+func (s *State) NextBlock() (block uint32, due bool) {
+	next := s.lastHolder + 1
+	return next / holderBlock, next != 0 && next%holderBlock == 0
+}
+
+// TakeBlock goes on to a block that has just been claimed.
+func (tx *Tx) TakeBlock(block uint32) {
+	if lowest, due := tx.State.NextBlock(); due && block >= lowest {
+		tx.State.lastHolder = uint32(min(uint64(block)*holderBlock, math.MaxUint32))
+	}
+}
+
+// RecallHolder gives a row, with no host, to a holder that shard 0 issued and has
+// forgotten. Then it can be listed and fenced.
+func (tx *Tx) RecallHolder(id ids.Holder) {
+	if !tx.has(in(tableHolder).holder(id.Number)) {
+		tx.putHolder(Holder{ID: id, BootID: fmt.Sprint("forgotten-", id.Number)})
+	}
 }
 
 // holder reads a holder that is known to exist.
@@ -100,7 +133,7 @@ func (v *View) Holders(secret []byte, host string, after ids.Holder, limit int) 
 }
 
 // Hosts lists the hosts of the holders whose numbers come after this one.
-// A number that a forced start has skipped has none.
+// A number that was skipped or forgotten has none.
 func (tx *Tx) Hosts(after uint32, limit int) (hosts []string) {
 	for number := after; number < tx.State.lastHolder && len(hosts) < limit; number++ {
 		var h Holder
@@ -116,7 +149,12 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 	if !tx.Issued(id) {
 		return false, UnknownHolder
 	}
-	tx.recall(id)
+	tx.fence(id, reason)
+	return tx.has(in(tableDriving).holder(id.Number)), nil
+}
+
+func (tx *Tx) fence(id ids.Holder, reason string) {
+	tx.RecallHolder(id)
 	if h := tx.holder(id.Number); !h.Fenced {
 		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.env.Now
 		tx.put(in(tableHolder).holder(id.Number), &h)
@@ -124,7 +162,6 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 		tx.remove(watchedKey(id.Number))
 		tx.Refuse(id.Number)
 	}
-	return tx.has(in(tableDriving).holder(id.Number)), nil
 }
 
 // FenceDriven notes that every shard refuses the holder.

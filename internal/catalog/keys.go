@@ -16,7 +16,7 @@ import (
 // that their churn never makes the engine rewrite the big tables.
 const (
 	tableState = 'm' // → State
-	tableEra   = 'E' // number of a forced start that has paused the collector → empty until links are renewed
+	tableEra   = 'E' // number of a forced start that has unsettled the shard
 
 	tableLayer    = 'l' // serial → Layer, which may be a link
 	tableSnapshot = 's' // serial → Snapshot
@@ -37,6 +37,7 @@ const (
 	tableProposed  = 'p' // place → queued
 	tableCondemned = 'd' // place → queued
 	tableDyingLink = 'e' // place → queued
+	tableLost      = 'z' // layer or link that settling has dropped, and that may still have children or snapshots
 
 	tableFenced   = 'f' // holder
 	tableDraining = 'g' // fenced holder that may still have holds here
@@ -81,7 +82,7 @@ func (k key) end() key {
 	}
 }
 
-// serialAt, lastSerial and holderAt read fields back. A key that is too
+// serialAt and those after it read fields back. A key that is too
 // short, as only damage can make it, gives 0, which names nothing.
 func (k key) serialAt(i int) uint64 {
 	if i < 1 || len(k) < i+8 {
@@ -98,6 +99,8 @@ func (k key) holderAt(i int) uint32 {
 	}
 	return binary.BigEndian.Uint32(k[i:])
 }
+
+func (k key) shardAt(i int) ids.Shard { return ids.Shard(k.holderAt(i) >> 16) }
 
 func (k key) textAt(i int) string { return string(k[i:max(i, len(k)-1)]) }
 

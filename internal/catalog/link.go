@@ -73,7 +73,7 @@ func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (La
 	switch {
 	case !found:
 	case link.State == Sealed:
-		return link, tx.vouch(link, answer)
+		return link, nil
 	case link.token != answer.Token: // no answer yet, or one for a link that has died since
 		return Layer{}, NeedLink{LinkPin{parent, link.token}}
 	case len(answer.Chain) > 0:

@@ -10,9 +10,6 @@ type memo struct {
 	admitted [1 << 15]ids.Holder
 	// popular has parents that were seen to have many children.
 	popular [1 << 10]uint64
-	// After a forced start, vouched has the links that were since seen to have their hold.
-	doubtsLinks bool
-	vouched     [1 << 10]uint64
 	// loads has what each shard last said of itself.
 	loads map[ids.Shard]heardLoad
 	// deletedAt has the next serial at the last deletion of a snapshot, and

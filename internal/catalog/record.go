@@ -21,7 +21,7 @@ const (
 	holderFenced
 	linkReleased
 	marked
-	restored
+	dropped
 )
 
 type reason struct {
@@ -46,8 +46,8 @@ func (r reason) text(shard ids.Shard) string {
 		return fmt.Sprintf("its child %v was deleted", ids.Layer{Shard: shard, Serial: r.serial})
 	case holderFenced:
 		return fmt.Sprintf("a fence ended hold %v", ids.Hold{Shard: shard, Holder: r.holder, Serial: r.serial})
-	case restored:
-		return "it, or what kept it, did not survive a restore from a backup"
+	case dropped:
+		return "it, or what kept it, did not survive a restore or a forced start"
 	case linkReleased:
 		return "its children on another shard were deleted"
 	}

@@ -22,7 +22,7 @@ type State struct {
 
 	Mark, Reconcile Pass
 	Counts          Counts
-	Restore         Restore
+	Recovery        Recovery
 
 	version     int
 	nextSerial  uint64
@@ -53,9 +53,9 @@ type Counts struct {
 
 func (s *State) fields(c *codec) {
 	number(c, &s.version)
-	later := s.Restore.generation != 0
-	if c.flags(&s.Ready, &later); later {
-		s.Restore.fields(c)
+	recovered := s.Recovery != Recovery{}
+	if c.flags(&s.Ready, &recovered, &s.Recovery.Forced); recovered {
+		s.Recovery.fields(c)
 	}
 	c.text(&s.Secret)
 	number(c, &s.Shards)
@@ -91,7 +91,7 @@ func Load(rows engine.Reader, now int64) (State, error) {
 	// keeps object keys unique even after an operator accepts a loss of
 	// commits, which takes the counter back (I4).
 	const serialsPerMilli, latestMilli = 4096, 1 << 48
-	s.nextSerial = max(s.nextSerial, 1, uint64(s.Restore.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
+	s.nextSerial = max(s.nextSerial, 1, uint64(s.Recovery.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
 	s.pace, s.memo = pace{firstHorizon: s.Horizon}, &memo{began: s.nextSerial, loads: map[ids.Shard]heardLoad{}}
 	return s, nil
 }

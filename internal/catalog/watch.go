@@ -40,9 +40,9 @@ func (v *View) AllWatched() (all []Watched) {
 
 // Heard takes a holder's first heartbeat, or a suspect's next.
 func (tx *Tx) Heard(holder ids.Holder) error {
-	err := tx.admit(holder)
+	err := tx.check(holder)
 	if err == nil {
-		tx.recall(holder)
+		tx.RecallHolder(holder)
 		tx.put(watchedKey(holder.Number), &Watched{})
 	}
 	return err

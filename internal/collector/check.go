@@ -21,9 +21,6 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	return report, nil
 }
 
-// Walk reports every sealed layer whose object is lost to the arbiter.
-func (c *Collector) Walk(ctx context.Context) error { return c.checkObjects(ctx, &api.CheckResponse{}) }
-
 func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	state := view.State()

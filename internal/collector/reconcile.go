@@ -10,10 +10,12 @@ import (
 )
 
 // reconcile has strays adopted, such as a PUT that landed after its layer was
-// deleted, and raises the alarm for a sealed layer with no object.
+// deleted, and raises the alarm for a sealed layer with no object. After a restore
+// or a forced start, its first pass drops such layers instead (I12).
 type reconcile struct {
 	*Collector
 	walk  *walk
+	rest  time.Duration // between pages
 	pages int
 	seen  int
 }
@@ -26,6 +28,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 			return 0, view.Err()
 		}
 		r.walk = newWalk(r.Collector, state.Reconcile.After, state.NextSerial())
+		r.rest = restUnless(!state.Recovery.Walked(), pageRest) // grants are waiting for it
 	}
 	page, err := r.walk.next(ctx)
 	if err != nil {
@@ -43,13 +46,17 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	}
 	r.pages, r.seen = r.pages+1, r.seen+page.objects
 	if !page.last && r.pages%checkpointEvery != 1 {
-		return pageRest, nil
+		return r.rest, nil
 	}
-	after, seen, rest := r.walk.after, r.seen, pageRest
+	after, seen, rest := r.walk.after, r.seen, r.rest
 	if r.seen = 0; page.last {
 		r.walk, r.pages, after, rest = nil, 0, 0, max(r.Config.ReconcileRest, pollRest)
 	}
-	if err = r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) }); err == nil && page.last {
+	if err = r.do(ctx, func(tx *catalog.Tx) {
+		if tx.Checkpoint(&tx.State.Reconcile, after, seen); page.last {
+			tx.Walked()
+		}
+	}); err == nil && page.last {
 		err = r.abortUploads(ctx)
 	}
 	return rest, err

@@ -35,5 +35,8 @@ func (t Token) String() string { return uuid.UUID(t).String() }
 // Shard returns the shard that was given to TokenAt.
 func (t Token) Shard() Shard { return Shard(be.Uint64(t[:]) % MaxShards) }
 
+// Serial returns the serial that was given to TokenAt.
+func (t Token) Serial() uint64 { return be.Uint64(t[8:]) &^ (1 << 63) }
+
 // UnixMilli returns the time in the token.
 func (t Token) UnixMilli() int64 { return int64(be.Uint64(t[:]) >> 16) }

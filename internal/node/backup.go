@@ -48,11 +48,11 @@ func (n *node) watchGeneration(ctx context.Context) error {
 	return nil
 }
 
-// keepBackups lets a shard be backed up and settled. Shard 0 also keeps the schedule.
+// keepBackups lets a shard be backed up. Shard 0 also keeps the schedule.
 func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	local.Backup = &backup.Shard{
-		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Peers: local.Peers, Log: local.Collector.Log,
-		PartSize: backup.PartSize, Epoch: ctx, Walk: local.Collector.Walk,
+		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Log: local.Collector.Log,
+		PartSize: backup.PartSize, Epoch: ctx,
 	}
 	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {
 		local.Schedule = &backup.Schedule{

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/watch"
 )
@@ -55,6 +56,10 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
+		Settler: &settle.Shard{
+			ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(),
+			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log,
+		},
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return loop.Run(ctx) })
@@ -76,7 +81,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		// confirm every DELETE while the objects stay in the right one.
 		select {
 		case <-n.bucketsChecked:
-			chore.Run(ctx, log, local.Collector.Chores())
+			chore.Run(ctx, log, append(local.Collector.Chores(), local.Settler.Chores()...))
 		case <-ctx.Done():
 		}
 		return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backup"
 )
 
 // Admin returns the way for this node to make an operator's calls.
@@ -14,16 +13,4 @@ func (c calls) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*a
 	return via(func(l *Local, ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
 		return l.Backup.BackUpShard(ctx, req)
 	}, (*peer).BackUpShard).on(ctx, c, req.Shard, req)
-}
-
-// Settle runs on a node, so that no caller can leave a step out (I12).
-func (c calls) Settle(ctx context.Context, _ *api.SettleRequest) (*api.SettleResponse, error) {
-	dropped, err := backup.Settle(ctx, c.Peers())
-	return &api.SettleResponse{Shards: dropped}, err
-}
-
-func (c calls) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
-	return via(func(l *Local, ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
-		return l.Backup.SettleShard(ctx, req)
-	}, (*peer).SettleShard).on(ctx, c, req.Shard, req)
 }

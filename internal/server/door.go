@@ -65,7 +65,7 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 	}
 	switch procedure {
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
-		api.AdminServiceResumeCollectorProcedure, api.AdminServiceSettleProcedure, api.PeerServiceSettleShardProcedure:
+		api.AdminServiceSettleProcedure:
 	default:
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/insight"
+	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/watch"
 )
@@ -43,6 +44,7 @@ const (
 type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
+	Settler   *settle.Shard
 	Backup    *backup.Shard
 	Watch     *watch.Watch     // only on shard 0
 	Schedule  *backup.Schedule // likewise, if there is one

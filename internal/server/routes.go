@@ -130,10 +130,6 @@ func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.R
 	return via((*Local).ReleaseLink, (*peer).ReleaseLink).byID(ctx, c, "hold", req.Hold, req)
 }
 
-func (c calls) RenewLinks(ctx context.Context, req *api.RenewLinksRequest) (*api.RenewLinksResponse, error) {
-	return via((*Local).RenewLinks, (*peer).RenewLinks).on(ctx, c, req.Shard, req)
-}
-
 func (c calls) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
 	return via((*Local).CountShards, (*peer).CountShards).on(ctx, c, 0, req)
 }

@@ -22,11 +22,8 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 
 // ResumeCollector undoes a pause, an alarm's too.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	if err := s.regainLinks(ctx, req.GetRestored()); err != nil {
-		return nil, err
-	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
-		if err := tx.AcceptRestore(req.GetRestored()); err != nil {
+		if err := tx.EndRecovery(req.GetRestored()); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "%v", err)
 		}
 		tx.Resume()

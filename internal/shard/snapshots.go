@@ -42,7 +42,12 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	var last uint64
 	for range raceAttempts {
 		cleared := last
-		ticket, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) { return tx.DeleteSnapshot(id, cleared), nil })
+		ticket, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
+			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
+				return 0, err
+			}
+			return tx.DeleteSnapshot(id, cleared), nil
+		})
 		if ticket == 0 {
 			return &api.DeleteSnapshotResponse{}, err
 		}

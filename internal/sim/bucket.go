@@ -70,8 +70,8 @@ func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store
 	return store.Multipart{}, nil
 }
 
-func (b *bucket) Founded(context.Context, ids.Shard) (bool, error) {
-	panic("only a forced start asks, and none is simulated")
+func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (uint32, error) {
+	return lowest, nil
 }
 
 func (b *bucket) RecordFounded(context.Context, ids.Shard) error {

@@ -166,10 +166,6 @@ func (p peers) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.Lis
 	return relay(p, 0, (*shard.Shard).ListHosts, req, saying("ListHosts"))
 }
 
-func (p peers) RenewLinks(_ context.Context, req *api.RenewLinksRequest) (*api.RenewLinksResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RenewLinks, req, saying("RenewLinks"))
-}
-
 func (p peers) CountShards(_ context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
 	return relay(p, 0, (*shard.Shard).CountShards, req, saying("CountShards"))
 }

@@ -114,3 +114,13 @@ func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 	}
 	return true, body.Close()
 }
+
+// ClaimHolders claims the first block of holder numbers, from lowest on, that
+// no earlier call has claimed.
+func (l *Layers) ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error) {
+	for block = lowest; ; block++ {
+		if err := l.CreateOwn(ctx, fmt.Sprint("holders/", block), []byte("claimed\n")); !errors.Is(err, ErrExists) {
+			return block, err
+		}
+	}
+}

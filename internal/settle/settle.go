@@ -1,0 +1,92 @@
+// Package settle makes the shards agree with each other again, after a restore
+// or a forced start has taken some back in time (I12). The rules are in
+// catalog/mend.go; this package carries their messages. It starts no goroutine.
+package settle
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+)
+
+// A loss takes three rounds to cross a link, and a chain has few of those.
+const maxRounds = 4 * catalog.MaxDepth
+
+// All settles the shards, if any needs it. It returns what each has dropped, or
+// nothing if no recovery is under way. It can be cut short and run again.
+func All(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
+	shards, err := askAll(ctx, peers)
+	if err == nil && slices.ContainsFunc(shards, (*api.SettleShardResponse).GetUnsettled) {
+		r := rounds{peers: peers}
+		for done := false; !done && err == nil; {
+			done, err = r.step(ctx)
+		}
+		shards = r.last
+	}
+	if err != nil || !slices.ContainsFunc(shards, (*api.SettleShardResponse).GetUnderWay) {
+		return nil, err
+	}
+	var dropped []*api.Dropped
+	for _, shard := range shards {
+		dropped = append(dropped, shard.Dropped)
+	}
+	return dropped, nil
+}
+
+func askAll(ctx context.Context, peers api.PeerServiceClient) (shards []*api.SettleShardResponse, _ error) {
+	for len(shards) == 0 || len(shards) < int(shards[0].Shards) {
+		reply, err := peers.SettleShard(ctx, &api.SettleShardRequest{Shard: uint32(len(shards))})
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, reply)
+	}
+	return shards, nil
+}
+
+// rounds has every shard make passes, until a whole round changes nothing.
+// Any number may run at once.
+type rounds struct {
+	peers       api.PeerServiceClient
+	last, round []*api.SettleShardResponse // from the end of each shard's pass
+	next        []byte
+	count       int
+}
+
+// step mends one page. After an error it can be called again.
+func (r *rounds) step(ctx context.Context) (done bool, err error) {
+	reply, err := r.peers.SettleShard(ctx, &api.SettleShardRequest{Shard: uint32(len(r.round)), Mend: true, From: r.next})
+	if err != nil {
+		return false, err
+	}
+	if r.next = reply.Next; len(r.next) > 0 {
+		return false, nil
+	}
+	if r.round = append(r.round, reply); len(r.round) < int(r.round[0].Shards) {
+		return false, nil
+	}
+	// The stamps are durable, so a change shows even if its page was repeated, or was somebody else's.
+	same := slices.EqualFunc(r.last, r.round, func(a, b *api.SettleShardResponse) bool { return a.Stamp == b.Stamp })
+	r.last, r.round, r.count = r.round, nil, r.count+1
+	if same {
+		return r.finish(ctx)
+	} else if r.count%maxRounds == 0 {
+		err = api.Errorf(api.InvalidArgument, "the shards do not come to agree; check the nodes' clocks")
+	}
+	return false, err
+}
+
+func (r *rounds) finish(ctx context.Context) (done bool, err error) {
+	for shard, seen := range r.last {
+		if !seen.Unsettled {
+			continue
+		}
+		reply, err := r.peers.SettleShard(ctx, &api.SettleShardRequest{Shard: uint32(shard), FinishAt: seen.Stamp})
+		if err != nil || reply.Unsettled { // it has changed since its pass
+			return false, err
+		}
+	}
+	return true, nil
+}

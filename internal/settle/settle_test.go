@@ -1,0 +1,370 @@
+package settle
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// A pair is two shards that can each be forced back to an earlier copy.
+// Parents are on shard 0, and their children on shard 1. Shard 0's list lacks
+// shard 1, which only the bucket knows of.
+type pair struct {
+	api.PeerServiceClient
+	t        *testing.T
+	shards   [2]*shard.Shard
+	settlers [2]*Shard
+	rows     [2]*memory.Shard
+	bucket   bucket
+	elapsed  time.Duration
+	holder   string
+	tokens   uint64
+}
+
+// A bucket has every object.
+type bucket struct {
+	shard.Store
+	claimed uint32
+}
+
+func (*bucket) Repository() ids.Repository                            { return "r" }
+func (*bucket) Founded(_ context.Context, id ids.Shard) (bool, error) { return id < 2, nil }
+
+func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (uint32, error) {
+	b.claimed = max(b.claimed+1, lowest)
+	return b.claimed, nil
+}
+
+func (*bucket) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = true
+	}
+	return verdicts, nil
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (p *pair) Wall() time.Time          { return time.UnixMilli(1 << 41).Add(p.elapsed) }
+func (p *pair) Monotonic() time.Duration { return p.elapsed }
+
+func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	reply, err := p.shards[0].PinForLink(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (p *pair) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+	return p.settlers[req.Shard].SettleShard(ctx, req)
+}
+
+func (p *pair) Remind(ctx context.Context, req *api.RemindRequest) (*api.RemindResponse, error) {
+	return p.settlers[req.Shard].Remind(ctx, req)
+}
+
+func (p *pair) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
+	return p.settlers[req.Shard].FindLinks(ctx, req)
+}
+
+func (p *pair) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	return p.shards[1].StampSnapshot(ctx, req)
+}
+
+func (p *pair) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+	reply, err := p.shards[0].ClearSnapshot(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t}
+	for id := range p.shards {
+		p.start(id, memory.New(), 0)
+		p.do(id, func(tx *catalog.Tx) { tx.Join("secret", 1, p.Wall().Add(-time.Hour).UnixMilli()) })
+	}
+	p.holder = p.register("h")
+	return p
+}
+
+func (p *pair) start(id int, rows *memory.Shard, era uint64) {
+	p.elapsed += time.Second
+	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: p, TokenWindow: time.Hour})))
+	go loop.Run(p.t.Context())
+	p.rows[id], p.shards[id] = rows, &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
+	p.settlers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, Batch: 2, Log: slog.New(slog.DiscardHandler)}
+	p.do(id, func(tx *catalog.Tx) { tx.EnterEra(era) })
+}
+
+func (p *pair) do(id int, f func(*catalog.Tx)) {
+	must(0, p.shards[id].Arbiter.Do(p.t.Context(), arbiter.Grant, f))
+}
+
+func (p *pair) state(id int) catalog.State { return p.shards[id].Arbiter.Committed().State() }
+
+// remember returns a function that forces a shard back to how it is now.
+func (p *pair) remember(id int) (force func()) {
+	var batch engine.Batch
+	must(0, p.rows[id].Scan([]byte{0}, []byte{255}, func(k, v []byte) bool { batch.Add(engine.Put, k, v); return true }))
+	return func() {
+		rows := memory.New()
+		must(0, rows.Commit(engine.Guard{Epoch: must(rows.Begin(p.t.Context()))}, &batch)())
+		p.start(id, rows, 1)
+	}
+}
+
+// run takes a chore's steps until it rests.
+func (p *pair) run(chores []chore.Chore, name string) {
+	for _, c := range chores {
+		for strings.Contains(c.Name, name) && must(c.Step(p.t.Context())) == 0 {
+		}
+	}
+}
+
+func (p *pair) settle() {
+	for id := range p.shards {
+		p.do(id, (*catalog.Tx).Walked)
+	}
+	for _, s := range p.settlers {
+		p.run(s.Chores(), "settle")
+	}
+}
+
+func (p *pair) resume() {
+	for _, s := range p.shards {
+		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{}))
+	}
+}
+
+func (p *pair) register(host string) string {
+	p.run(p.shards[0].Chores(1), "claim")
+	return must(p.shards[0].RegisterHost(p.t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
+}
+
+func (p *pair) token() string {
+	p.tokens++
+	return ids.TokenAt(p.Wall().UnixMilli(), 9, p.tokens).String()
+}
+
+func (p *pair) request(parent string) *api.AddLayersRequest {
+	return &api.AddLayersRequest{
+		Token: p.token(), Holder: p.holder, Parent: parent,
+		Layers: []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}},
+	}
+}
+
+// parent returns a sealed layer that nothing keeps.
+func (p *pair) parent() string {
+	ctx, s := p.t.Context(), p.shards[0]
+	hold := must(s.AddForwarded(ctx, &api.AddForwardedRequest{Request: p.request("")})).Hold // so that it stays there
+	must(s.Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+	must(s.Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
+	return hold.Layer
+}
+
+func (p *pair) child(parent string) (string, error) {
+	reply, err := p.shards[1].AddForwarded(p.t.Context(), &api.AddForwardedRequest{Request: p.request(parent)})
+	return reply.GetHold().GetLayer(), shard.Explain(err)
+}
+
+func (p *pair) publish(head string) string {
+	return must(p.shards[1].Publish(p.t.Context(), &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: head})).Snapshot.Id
+}
+
+func (p *pair) name(snapshot string) {
+	must(p.shards[0].SetName(p.t.Context(), &api.SetNameRequest{Token: p.token(), Name: "a:b", Snapshot: snapshot}))
+}
+
+// collect returns how many layers of shard 0 are condemned once it has done its worst.
+func (p *pair) collect() int {
+	p.run(p.settlers[0].Chores(), "forgotten")
+	view := p.shards[0].Arbiter.Committed()
+	tips := view.Mark(0, 1000).Tips
+	p.do(0, func(tx *catalog.Tx) { tx.Propose(tips) })
+	proposals := view.Proposals(catalog.From(0), 1000)
+	p.do(0, func(tx *catalog.Tx) { tx.Condemn(proposals) })
+	return len(view.Doomed(catalog.From(0), 1000))
+}
+
+func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
+	p := newPair(t)
+	p.remember(0)()
+	_, adding := p.shards[0].AddLayers(t.Context(), p.request(""))
+	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true})
+	_, unwalked := All(t.Context(), p)
+	if adding == nil || resuming == nil || unwalked == nil {
+		t.Fatalf("adding: %v; resuming: %v; settling before the walk: %v", adding, resuming, unwalked)
+	}
+	must(p.child("")) // the other shard goes on
+	p.settle()
+	if p.parent(); p.collect() > 0 {
+		t.Error("it did not wait for the operator")
+	}
+}
+
+func TestAForcedShardRegainsTheHoldsOfLinks(t *testing.T) {
+	for _, wait := range []time.Duration{0, 3 * time.Hour} { // by then the links' tokens have expired
+		p := newPair(t)
+		parents := []string{p.parent(), p.parent(), p.parent(), p.parent(), p.parent()}
+		p.parent()
+		force := p.remember(0)
+		for _, parent := range parents {
+			must(p.child(parent))
+		}
+		force()
+		p.elapsed += wait
+		p.do(0, (*catalog.Tx).AdvanceHorizon)
+		p.settle()
+		if p.resume(); p.collect() != 1 {
+			t.Errorf("after %v, %d layers were condemned, and one has no child", wait, p.collect())
+		}
+	}
+}
+
+func TestWhatRestsOnALostParentIsDroppedOnOtherShards(t *testing.T) {
+	p := newPair(t)
+	force := p.remember(0)
+	parent := p.parent()
+	for range 3 {
+		p.publish(must(p.child(parent)))
+	}
+	p.publish(must(p.child("")))
+	force()
+	p.settle()
+	s := p.state(1)
+	if r := s.Recovery; r.Unsettled() || r.Layers != 3 || r.Snapshots != 3 || r.Holds != 3 || s.Counts.Snapshots != 1 || s.Paused == "" {
+		t.Errorf("the children's shard has %+v", s)
+	}
+}
+
+func TestARevivedLinkOutlastsItsOldRelease(t *testing.T) {
+	for _, when := range []string{"before the force", "after settling", "and the parent went"} {
+		p := newPair(t)
+		parent := p.parent()
+		must(p.child(parent))
+		force := p.remember(1)
+		// What shard 1 will forget: its link died, and released the parent.
+		release := &api.ReleaseRequest{Hold: p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0].ID.String()}
+		if when != "after settling" {
+			must(p.shards[0].ReleaseLink(t.Context(), release))
+		}
+		if when == "and the parent went" {
+			p.collect()
+		}
+		force()
+		p.settle()
+		must(p.shards[0].ReleaseLink(t.Context(), release))
+		_, err := p.child(parent)
+		if condemned := p.collect() > 0; condemned != (when == "and the parent went") || condemned != (api.ReasonOf(err) == api.LayerCondemned) {
+			t.Errorf("released %s: the parent is condemned: %v, and its new child got %v", when, condemned, err)
+		}
+	}
+}
+
+func TestALinkWhoseParentLostItsSealPinsAgainOnceItIsSealed(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	hold := must(p.shards[0].AddLayers(ctx, p.request(""))).Hold
+	force := p.remember(0)
+	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+	must(p.child(hold.Layer))
+	force()
+	p.settle()
+	p.resume()
+	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+	must(p.child(hold.Layer))
+	must(p.shards[0].Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
+	if p.collect() > 0 {
+		t.Error("the parent was condemned under a new child")
+	}
+}
+
+func TestAForgottenLinkKeepsItsParentUntilTheResume(t *testing.T) {
+	p := newPair(t)
+	must(p.child(p.parent()))
+	force := p.remember(1)
+	must(p.child(p.parent()))
+	force()
+	p.settle()
+	before := p.collect()
+	p.resume()
+	if after, holds := p.collect(), p.state(0).Counts.Holds; before != 0 || after != 1 || holds != 1 {
+		t.Errorf("%d parents were condemned before the resume, and %d after it; the one link left has %d holds", before, after, holds)
+	}
+}
+
+func TestANameKeepsItsSnapshotOrGoesWithIt(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	beforeTheSnapshot := p.remember(1)
+	snapshot := p.publish(must(p.child("")))
+	beforeTheStamp := p.remember(1)
+	p.name(snapshot)
+	beforeTheStamp()
+	for _, want := range []api.Reason{api.Unavailable, api.SnapshotNamed} {
+		if _, err := p.shards[1].DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: snapshot}); api.ReasonOf(shard.Explain(err)) != want {
+			t.Errorf("deleting a named snapshot gave %v, want %v", err, want)
+		}
+		p.settle()
+	}
+	beforeTheSnapshot()
+	p.settle()
+	if names := must(p.shards[0].ListNames(ctx, &api.ListNamesRequest{})).Names; len(names) > 0 {
+		t.Errorf("%v outlives its snapshot", names)
+	}
+}
+
+func TestAFenceThatAnyShardHasIsKept(t *testing.T) {
+	for forced := range 2 {
+		p := newPair(t)
+		force := p.remember(forced)
+		holder := must(ids.ParseHolder(p.holder))
+		p.do(0, func(tx *catalog.Tx) { _, _ = tx.Fence(holder, "") })
+		p.do(1, func(tx *catalog.Tx) { tx.Refuse(holder.Number) })
+		force()
+		p.settle()
+		if _, err := p.shards[forced].AddLayers(t.Context(), p.request("")); api.ReasonOf(shard.Explain(err)) != api.HolderFenced {
+			t.Errorf("shard %d gave a fenced holder %v", forced, err)
+		}
+	}
+}
+
+func TestNoForcedStartGivesTwoHostsOneID(t *testing.T) {
+	p := newPair(t)
+	force, seen := p.remember(0), map[uint32]bool{}
+	for range 3 { // each time to the same log
+		number := must(ids.ParseHolder(p.register("newcomer"))).Number
+		if seen[number] {
+			t.Fatalf("%d was issued twice", number)
+		}
+		seen[number] = true
+		force()
+	}
+}
+
+func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	force := p.remember(0)
+	p.holder = p.register("forgotten")
+	force()
+	p.settle()
+	must(p.child(""))
+	p.run(p.settlers[1].Chores(), "forgotten")
+	listed := must(p.shards[0].ListHolders(ctx, &api.ListHoldersRequest{})).Holders[0]
+	id := must(ids.ParseHolder(listed.Id))
+	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(id, "")) })
+	if id.Number != must(ids.ParseHolder(p.holder)).Number {
+		t.Errorf("the first holder listed is %v", listed)
+	}
+}

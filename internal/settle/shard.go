@@ -1,0 +1,181 @@
+package settle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Store is the part of store.Layers that settling uses. It cannot delete.
+type Store interface {
+	Founded(ctx context.Context, shard ids.Shard) (bool, error)
+}
+
+// A Shard does one shard's share of settling, for one epoch.
+type Shard struct {
+	ID      ids.Shard
+	Arbiter arbiter.Arbiter
+	Store   Store
+	Peers   api.PeerServiceClient
+	Config  config.Collector
+	Batch   int // things in one decision
+	Log     *slog.Logger
+}
+
+func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, f)
+}
+
+// SettleShard mends a page, or finishes the shard, or only says how it stands.
+func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_ *api.SettleShardResponse, err error) {
+	var next []byte
+	if req.Mend {
+		if next, err = s.mend(ctx, req.From); err != nil {
+			return nil, fmt.Errorf("settling shard %d: %v", s.ID, err)
+		}
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
+		if req.FinishAt != 0 {
+			tx.FinishSettling(req.FinishAt)
+		}
+		r := tx.State.Recovery
+		return &api.SettleShardResponse{
+			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(), Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Next: next,
+			Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
+		}, nil
+	})
+}
+
+func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) {
+	shards, err := s.countShards(ctx, len(from) == 0)
+	if err != nil {
+		return nil, err
+	}
+	page, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.MendPage, error) {
+		if tx.LearnShards(shards); !tx.State.Recovery.Walked() {
+			return catalog.MendPage{}, errors.New("it is still comparing its rows with the bucket")
+		}
+		return tx.Mend(from, s.Batch), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range page.Lost {
+		s.Log.Warn("settling drops a snapshot whose chain is not whole", "snapshot", id)
+	}
+	reminders := s.reminders(page, shards)
+	for _, to := range slices.Sorted(maps.Keys(reminders)) {
+		if err := s.send(ctx, reminders[to]); err != nil {
+			return nil, fmt.Errorf("asking shard %d: %v", to, err)
+		}
+	}
+	return page.Next, nil
+}
+
+// countShards asks the bucket too as shard 0 begins a pass, since its list may have gone back.
+func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
+	view := s.Arbiter.Committed()
+	n := view.State().Shards
+	if s.ID != 0 || !first || view.Err() != nil {
+		return n, view.Err()
+	}
+	for ; ; n++ {
+		if founded, err := s.Store.Founded(ctx, ids.Shard(n)); !founded {
+			return n, err
+		}
+	}
+}
+
+// reminders sorts a page by the shards that must hear of it.
+func (s *Shard) reminders(page catalog.MendPage, shards int) map[ids.Shard]*api.RemindRequest {
+	all := map[ids.Shard]*api.RemindRequest{}
+	to := func(shard ids.Shard) *api.RemindRequest {
+		if all[shard] == nil {
+			all[shard] = &api.RemindRequest{Shard: uint32(shard), Ticket: page.Ticket}
+		}
+		return all[shard]
+	}
+	for _, pin := range page.Links {
+		to(pin.Parent.Shard).Links = append(to(pin.Parent.Shard).Links, linkMessage(pin))
+	}
+	for _, id := range page.Named {
+		to(id.Shard).Named = append(to(id.Shard).Named, id.Serial)
+	}
+	if len(page.Fenced) > 0 {
+		to(0).Fenced = page.Fenced
+		for shard := 1; s.ID == 0 && shard < shards; shard++ {
+			to(ids.Shard(shard)).Fenced = page.Fenced
+		}
+	}
+	return all
+}
+
+// send reminds another shard, and acts on its answer.
+func (s *Shard) send(ctx context.Context, req *api.RemindRequest) error {
+	reply, err := s.Peers.Remind(ctx, req)
+	if err != nil || len(reply.Unheld)+len(reply.Orphaned)+len(reply.Gone) == 0 {
+		return err
+	}
+	names, err := decide(ctx, s, func(tx *catalog.Tx) (names []catalog.Name, _ error) {
+		for _, link := range reply.Unheld {
+			tx.Relink(linkPin(link))
+		}
+		for _, link := range reply.Orphaned {
+			tx.Orphan(linkPin(link))
+		}
+		for _, serial := range reply.Gone {
+			names = append(names, tx.Unname(ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
+		}
+		return names, nil
+	})
+	for _, n := range names {
+		s.Log.Warn("settling drops a name whose snapshot is gone", "name", n.Name, "snapshot", n.Snapshot)
+	}
+	return err
+}
+
+// Remind takes again what another shard counts on this one for.
+func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.RemindResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.RemindResponse, error) {
+		reply := &api.RemindResponse{}
+		for _, link := range req.Links {
+			switch hold, err := tx.PinForLink(linkPin(link)); {
+			case errors.Is(err, catalog.TokenExpired), hold.Released:
+				reply.Unheld = append(reply.Unheld, link)
+			case err != nil: // the parent is unknown or condemned, or has lost its seal
+				reply.Orphaned = append(reply.Orphaned, link)
+			}
+		}
+		for _, serial := range req.Named {
+			if tx.Stamp(ids.Snapshot{Shard: s.ID, Serial: serial}, req.Ticket) != nil {
+				reply.Gone = append(reply.Gone, serial)
+			}
+		}
+		for _, holder := range req.Holders {
+			tx.RecallHolder(ids.Holder{Number: holder})
+		}
+		for _, holder := range req.Fenced {
+			tx.RecallFence(holder)
+		}
+		return reply, nil
+	})
+}
+
+func linkMessage(pin catalog.LinkPin) *api.Link {
+	return &api.Link{Token: pin.Token[:], ParentShard: uint32(pin.Parent.Shard), ParentSerial: pin.Parent.Serial}
+}
+
+func linkPin(link *api.Link) (pin catalog.LinkPin) {
+	pin.Parent = ids.Layer{Shard: ids.Shard(link.ParentShard), Serial: link.ParentSerial}
+	copy(pin.Token[:], link.Token)
+	return pin
+}
