@@ -13,7 +13,7 @@ import (
 const followEvery = 500 * time.Millisecond
 
 // hosts is a node's copy of which host each holder belongs to. That never
-// changes, and holders are numbered without gaps, so the copy only grows at its
+// changes, and holder numbers only rise, so the copy only grows at its
 // end. Grants need shard 0 only for a holder that is newer than the copy.
 type hosts struct {
 	catalog Catalog

@@ -79,7 +79,7 @@ func (tx *Tx) mendLink(k key) LinkPin {
 }
 
 func (tx *Tx) newToken(link Layer) LinkPin {
-	link.token = ids.TokenAt(tx.env.Now, tx.shard, tx.newSerial())
+	link.token = ids.TokenAt(tx.latest(), tx.shard, tx.newSerial())
 	tx.putLayer(link)
 	tx.restamp()
 	return LinkPin{link.Parent, link.token}
@@ -179,17 +179,13 @@ func (tx *Tx) Unname(gone ids.Snapshot) []Name {
 		tx.remove(nameKey(n.Name))
 		tx.remove(namedKey(gone).text(n.Name))
 		tx.State.Recovery.Names++
-		tx.restamp()
 	}
 	return names
 }
 
 // RecallFence takes a fence that another shard has (I9).
 func (tx *Tx) RecallFence(holder uint32) {
-	if tx.has(in(tableFenced).holder(holder)) {
-		return
-	}
-	if tx.restamp(); tx.shard == 0 {
+	if tx.shard == 0 {
 		tx.fence(ids.Holder{Number: holder}, "another shard had this fence, and shard 0 had lost it")
 	}
 	tx.Refuse(holder)

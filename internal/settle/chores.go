@@ -26,16 +26,24 @@ func (s *Shard) Chores() []chore.Chore {
 // settler runs rounds for as long as a forced start has its own shard unsettled.
 type settler struct {
 	*Shard
-	rounds rounds
+	rounds *rounds
 }
 
 func (s *settler) step(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	if r := view.State().Recovery; !r.Unsettled() || !r.Forced {
-		s.rounds = rounds{}
+		s.rounds = nil
 		return idleRest, view.Err()
 	}
-	s.rounds.peers = s.Peers
+	if s.rounds == nil {
+		// The lowest such shard does the work for all.
+		for lower := range uint32(s.ID) {
+			if reply, err := s.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: lower}); err != nil || reply.Unsettled {
+				return idleRest, err
+			}
+		}
+		s.rounds = &rounds{peers: s.Peers}
+	}
 	_, err := s.rounds.step(ctx)
 	return 0, err
 }

@@ -46,31 +46,34 @@ func askAll(ctx context.Context, peers api.PeerServiceClient) (shards []*api.Set
 	return shards, nil
 }
 
-// rounds has every shard make passes, until a whole round changes nothing.
-// Any number may run at once.
+// rounds has every shard make passes, until a whole round changes nothing. Any
+// number may run at once. Shard 0 goes last, so that it passes on the others'
+// fences, and says how many shards the next round must have.
 type rounds struct {
 	peers       api.PeerServiceClient
 	last, round []*api.SettleShardResponse // from the end of each shard's pass
+	shard       uint32
 	next        []byte
 	count       int
 }
 
 // step mends one page. After an error it can be called again.
 func (r *rounds) step(ctx context.Context) (done bool, err error) {
-	reply, err := r.peers.SettleShard(ctx, &api.SettleShardRequest{Shard: uint32(len(r.round)), Mend: true, From: r.next})
+	reply, err := r.peers.SettleShard(ctx, &api.SettleShardRequest{Shard: r.shard, Mend: true, From: r.next})
 	if err != nil {
 		return false, err
 	}
 	if r.next = reply.Next; len(r.next) > 0 {
 		return false, nil
 	}
-	if r.round = append(r.round, reply); len(r.round) < int(r.round[0].Shards) {
+	if r.round = slices.Insert(r.round, 0, reply); r.shard > 0 {
+		r.shard--
 		return false, nil
 	}
 	// The stamps are durable, so a change shows even if its page was repeated, or was somebody else's.
 	same := slices.EqualFunc(r.last, r.round, func(a, b *api.SettleShardResponse) bool { return a.Stamp == b.Stamp })
-	r.last, r.round, r.count = r.round, nil, r.count+1
-	if same {
+	r.last, r.round, r.shard, r.count = r.round, nil, reply.Shards-1, r.count+1
+	if same && len(r.last) == int(reply.Shards) {
 		return r.finish(ctx)
 	} else if r.count%maxRounds == 0 {
 		err = api.Errorf(api.InvalidArgument, "the shards do not come to agree; check the nodes' clocks")

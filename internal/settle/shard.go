@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -29,6 +30,10 @@ type Shard struct {
 	Config  config.Collector
 	Batch   int // things in one decision
 	Log     *slog.Logger
+
+	// mending keeps pages in order. An answer that was taken after a later page's
+	// could be from before another forced start, and drop what has come back.
+	mending sync.Mutex
 }
 
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
@@ -56,6 +61,10 @@ func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_
 }
 
 func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) {
+	if !s.mending.TryLock() {
+		return nil, errors.New("another pass is under way")
+	}
+	defer s.mending.Unlock()
 	shards, err := s.countShards(ctx, len(from) == 0)
 	if err != nil {
 		return nil, err
