@@ -12,11 +12,11 @@ Loading the rows and starting the collector would delete bytes of snapshots that
 | In the backup | What would go wrong | What we do |
 |---|---|---|
 | A link, and not its hold | The parent is deleted under its children. | Every link pins again. |
-| A link's hold, and not the link | The parent leaks. | Every link's hold in the backup is released. |
+| A link's hold, and not the link | The parent leaks. | It is released after the resume, when the link's shard disowns it. |
 | A link, and its parent is unknown, open or condemned | Its children list a chain that nothing keeps. | They are dropped. They are younger than the backup, or were deleted since. |
 | A sealed layer whose object is gone | A pin succeeds and finds no bytes. | It is dropped, with all that rests on it, across links too. |
 | A name, and not its snapshot's stamp | The snapshot can be deleted under its name. | Every name stamps again, or is removed. |
-| A fence on shard 0 only | Its holds leak elsewhere. | Every fence is driven again. |
+| A fence on shard 0 only | Its holds leak elsewhere. | The shards tell each other their fences again. |
 | Not the latest holders | Their numbers are issued again: two hosts share an ID, and one's fence ends the other's holds. | The secret that signs IDs changes. |
 | One side of a forward, or no record of a token | A retry is executed twice. | The same: the retry's holder is unknown. |
 | Heartbeats are expected, and old IDs cannot send them | The fence agent turns the fleet off. | Nobody is watched. |
@@ -90,4 +90,6 @@ names, so the last change is unmeasured.
 The skew test passed at its first run, which proved little, so seven bugs were planted by hand: no
 second pin, no second stamp, the old secret, no fence driven, links' holds kept, no pause, one round
 only. It caught all seven. The churn test caught only the kept holds, so it is the weaker of the two.
-The simulation and the models know nothing of restores.
+
+Since b641d43 [forced starts](forced-start.md) share this settling, and it no longer reads every reference in each round.
+The simulation and the models cover it for forced starts, and still know nothing of loading a backup.

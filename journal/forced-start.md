@@ -1,37 +1,70 @@
-# Links after a forced start
+# Forced starts
 
 ## The problem
 
-`force-start` takes a shard back in time, and pauses its deletions while hosts pin again. I had thought that enough, since the operator accepts the
-loss of *that shard's* commits. The audit showed otherwise (`TestForcedStartOfAParentsShard`, at d952e31). Among the lost commits was the hold of another shard's link, which no host
-can pin again. `fsck` was clean, the operator resumed, and a parent was deleted under a snapshot whose own shard had lost nothing, and under a hold granted afterwards. The models have no forced start across shards, and neither has the simulation.
+`force-start` takes a shard back in time, and leaves the bucket and the other shards where they were. At first it only paused that
+shard's deletions while hosts pinned again. I had thought that enough, since the operator accepts the loss of *that shard's* commits.
 
-Reading for the fix found its mirror. A forced shard can have a link again that had died and released its parent. A new child would attach to it, and the parent's shard is not even paused.
+The audit showed otherwise (`TestForcedStartOfAParentsShard`, at d952e31). Among the lost commits was the hold of another shard's link,
+which no host can pin again. `fsck` was clean, the operator resumed, and a parent was deleted under a snapshot whose own shard had lost nothing.
+
+## First try: a patch for each case (2e88e25 to 52f2800)
+
+The forced shard served at once. Its resume had the other shards repeat their links' pins, and its own links repeated theirs before they took a child.
+Each of three reviews then found another bug:
+
+- A parent that had lost only its seal was sealed again, took a new child, and was deleted under it.
+- Shard 0 gave a forgotten host's ID to another, so that fencing one ended the holds of both. Skipping 65,536 numbers was a bound, and
+  failed on a second forced start to the same log.
+- A heartbeat from a forgotten holder stopped the fence agent for every host.
+
+Four more were known and left: a forgotten link leaked its parent's chain, a name could outlive its snapshot, deleted snapshots returned without
+their bytes and could be pinned, and a revived draft could be sealed with no pin on its parent. I had written "expect more".
+
+**The mistake was to treat it as new.** Every one of these is a row in the table of [what a backup's skew does](backup.md#what-the-skew-does),
+and settling already mended them. I had rejected settling because it stops every shard for minutes. That was true of how it was written, and not of the idea.
 
 ## Options
 
 | Option | |
 |---|---|
-| Settle all shards, as after a restore | The most thorough: it also drops what has lost its bytes, stamps names again, and frees the holds of forgotten links. But no shard grants meanwhile, for minutes on a large catalog, and it drops users' snapshots unasked on shards that lost nothing. Not built. |
-| Pin again as the forced shard starts | Two forced shards would wait for each other. |
-| **Pin again in the resume, and before a link takes a child** | The operator has no new step, and cannot leave one out. |
+| Go on patching | Two ways to repeat a link's pin, and no argument that the list of cases was complete. |
+| Settle as after a restore, with every shard stopped | The least new code. But shards that lost nothing would stop for minutes, and for as long as any other was down. Not built. |
+| Rebuild lost parents from the links' copies of their chains | It would lose less. But it is a second way to make rows, across shards, on the least used path. Not built. |
+| **Settle, with only the shards that lost something stopped** | Built (b641d43). Restores use it too. |
 
-So the resume of a forced shard has every other shard repeat its links' pins, with a new token where the old one has expired. If a parent itself was lost, the resume is refused and names the orphans. On a shard that was ever
-forced, a link repeats its pin before its first child in each epoch, which costs that child a hop and two commits.
+The price: a forced shard grants only after it has listed its objects and heard from every other shard, where it used to serve at once. And the
+descendants of a lost layer are dropped, where the operator used to get a list of them. Their bytes stay until the resume.
 
-**My first fix (2e88e25) had two holes, which a second reviewer found.** A link whose parent had lost only its seal was reported, and left as it was. The host sealed the parent again, a new
-child attached, and the parent was deleted under it (`TestForcedStartThatLosesASeal`). Now such a link gets a new token, and its shard doubts its links as a forced one does. And the resume
-trusted shard 0's list of shards, which may itself have gone back. Now it asks the bucket too, and shard 0 lists again any shard that reports its load.
+## What had to change in settling
 
-**A third reviewer found an older hole,** at 7997535. A forced shard 0 forgot the last hosts that had registered, and gave their IDs to the next. Fencing one then ended the other's holds
-(`TestForcedStartThatLosesAHost`). Now it skips 65,536 numbers, and a forgotten ID can still be fenced. That is a bound and not a proof: it fails if more hosts than that registered in the lost commits, or if a second
-forced start goes back to before the first. A heartbeat from such an ID also stopped the fence agent for every host, until the holder got a row with no host.
-Each of three reviews found something here, so **expect more**.
+Every step had to be right at any time, on a shard that is granting and collecting.
+
+- **No release of all links' holds.** That was safe only because every shard was paused. Now the parent's shard asks the link's, which
+  does not answer while it is paused: a VM may still be reading a child that was forgotten. This goes on for ever, at the reconciler's pace,
+  because a forgotten link's pin can arrive at any time. A cluster that never went back does none of it.
+- **No reading of every reference.** A dropped layer goes in a queue, and its children and snapshots follow. So a pass costs what the links, names
+  and fences cost, and needs no goroutines, which lets the simulation run it. The one long step is the reconciler's first pass, which already resumes after a failover.
+- **A stamp, not a count of changes.** A count goes back with the shard, and can come round to the same value.
+- **Holder numbers are claimed in the bucket,** 65,536 at a time, and a forced shard 0 abandons its block. A number with the era in it would not do,
+  because a second forced start from a disk that never saw the first counts the same era again.
+
+## What the model and the simulation found
+
+Both were written from a description of the design, while I wrote the code, by people who had not designed it.
+
+| Hole in my design | Found by | Fix |
+|---|---|---|
+| A link died in the lost commits, and its release arrives after the revived link has seen its hold in force. | Both, and me | A shard that went back gives every link a new token. |
+| A late "this parent is gone", from before another forced start, drops what has come back. My first fix, which swaps holds instead of releasing them, covered only half of it. | Model; simulation, 1 seed in 20,000 | One page at a time on each shard. |
+| A fence reaches shard 0 after its pass, and a third shard is finished without it. The modeller's first fix was wrong too. | Model | Shard 0 passes last. |
+| A forgotten holder takes its first hold after the last pass, and nobody can find it. | Model | The slow chore tells shard 0 of holders, and the pass does not. |
+| With a clock far behind, new tokens were born expired and the rounds never ended. | Simulation | They use the shard's own idea of the present. |
+
+The model also showed that two of my rules were not needed, and they went.
 
 ## What is left
 
-This is tested (`internal/shard/era_test.go`) and not modelled. A link that the forced shard has *forgotten* leaves its hold on the parent for ever, which leaks that chain. A name may outlive its
-snapshot if the stamp was lost. And snapshots that return without their bytes must be deleted by hand.
-
-Two forced shards that each have orphans of the other can only be resumed with `--restored`. And a revived *open* layer under a revived link can be sealed with no new pin. That takes a host
-which goes on with a draft that it had given up, and was found by reading.
+- A DELETE that an old replica sent can land after the walk. That raises the alarm, as any lost object does.
+- Serials rest on the clock here: one that is set back to before the lost commits can issue a key again.
+- A forgotten holder has no host's name, so an operator must find out whose it was before fencing it.
