@@ -41,6 +41,16 @@ func Check(model, changed string) Result {
 		return explore(name{}, nameNext, nameClean)
 	case "horizon":
 		return explore(horizon{lag: window}, horizonNext, horizonClean)
+	case "refence":
+		return explore(newRefence(), refenceNext, refenceClean)
+	case "block":
+		return explore(newBlock(), blockNext, blockClean)
+	}
+	if start, ok := restamps[model]; ok {
+		return explore(start, restampNext, restampClean)
+	}
+	if start, ok := relinks[model]; ok {
+		return explore(start, relinkNext, relinkClean)
 	}
 	if sh, ok := shapes[model]; ok {
 		return explore(sh.start(), sh.next, sh.clean)

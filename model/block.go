@@ -1,0 +1,76 @@
+package model
+
+// Shard 0 issues holder numbers from blocks of two, and is forced back twice.
+const (
+	blockSize = 2
+	blocks    = 5
+)
+
+type blockRows struct{ block, used uint8 }
+
+type block struct {
+	blockRows
+	forces forces[blockRows]
+	// Sets of blocks: those in the bucket, those whose PUTs are in flight, and
+	// those that some leader since the last force has found lacking, and then recorded.
+	bucket, puts, found, recorded uint8
+	given                         uint16
+}
+
+const givenTwice = "one holder ID given twice"
+
+func newBlock() block { return block{forces: plan[blockRows](0, 0), bucket: 1} }
+
+func blockNext(s block, emit step[block]) {
+	n := s
+	do := func(name string, i int, v string) {
+		emit(name, i, true, n, v)
+		n = s
+	}
+	for k := range s.forces {
+		if s.forces.toCopy(k) {
+			n.forces.copy(k, s.blockRows)
+			do("copyDisk", 0, "")
+		}
+	}
+	if s.forces[0].copied {
+		_, n.blockRows = n.forces.take()
+		switch n.found, n.recorded = 0, 0; {
+		case is("skipFixedNumber"):
+			n.block++
+		case !is("keepsItsBlock"):
+			n.used = blockSize
+		}
+		do("force", 0, "")
+	}
+	if number := int(s.block*blockSize + s.used); s.used < blockSize {
+		v := ""
+		if n.used, n.given = s.used+1, s.given|1<<number; n.given == s.given {
+			v = givenTwice
+		}
+		do("register", number, v)
+	}
+	for b := range uint8(blocks) {
+		bit := uint8(1) << b
+		lacking := s.bucket&(bit<<1-1) == bit-1
+		if is("takesTheNextBlock") || is("skipFixedNumber") {
+			lacking = b == s.block+1
+		}
+		if s.used == blockSize && lacking {
+			n.found, n.puts = s.found|bit, s.puts|bit
+			do("find", int(b), "")
+		}
+		if s.puts&bit != 0 {
+			n.bucket, n.recorded = s.bucket|bit, s.recorded|s.found&bit
+			do("record", int(b), "")
+		}
+		ready := s.recorded&bit != 0 || s.found&bit != 0 && is("issuesBeforeRecording")
+		if ready && s.used == blockSize && (b > s.block || is("takesAnyBlock")) {
+			n.blockRows = blockRows{block: b}
+			do("take", int(b), "")
+		}
+	}
+}
+
+// Any state will do: it is the model that runs out of blocks.
+func blockClean(block) bool { return true }
