@@ -1,30 +1,20 @@
 package catalog
 
-import (
-	"cmp"
+import "github.com/tidemark/tidemark/internal/ids"
 
-	"github.com/tidemark/tidemark/internal/ids"
-)
-
-// admit refuses a holder that was never issued, or is fenced (I9), and all
-// holders while the shard is unsettled (I12).
+// admit refuses a holder that was never issued, or is fenced (I9).
 func (tx *Tx) admit(holder ids.Holder) error {
 	if tx.State.memo.isAdmitted(holder) {
 		return nil
 	}
-	err := cmp.Or(tx.State.Recovery.Err(), tx.check(holder))
-	if err == nil && tx.err == nil { // or its fence could not be read
-		tx.State.memo.admit(holder)
-	}
-	return err
-}
-
-func (tx *Tx) check(holder ids.Holder) error {
 	if !tx.Issued(holder) {
 		return UnknownHolder
 	}
 	if tx.has(in(tableFenced).holder(holder.Number)) {
 		return HolderFenced
+	}
+	if tx.err == nil { // or its fence could not be read
+		tx.State.memo.admit(holder)
 	}
 	return nil
 }

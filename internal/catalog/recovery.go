@@ -109,7 +109,6 @@ func (tx *Tx) unsettle(p phase, pause string) {
 	}
 	r.phase = p
 	tx.restamp()
-	clear(s.memo.admitted[:])
 	// Whoever ends an earlier pause must learn of this too.
 	if s.Paused != "" {
 		pause += "; before that, " + s.Paused

@@ -68,6 +68,10 @@ const futureSlack = 5 * 60 * 1000
 // leaves the token undecided.
 func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	var rec record
+	// Not even a replay, since its hold or snapshot may be about to be dropped (I12).
+	if err := tx.State.Recovery.Err(); err != nil && req.Holder.Number != linkHolder {
+		return rec, err
+	}
 	switch {
 	case !tx.get(tokenKey(req.Token), &rec):
 	case rec.fingerprint != req.Fingerprint:

@@ -40,7 +40,7 @@ func (v *View) AllWatched() (all []Watched) {
 
 // Heard takes a holder's first heartbeat, or a suspect's next.
 func (tx *Tx) Heard(holder ids.Holder) error {
-	err := tx.check(holder)
+	err := tx.admit(holder)
 	if err == nil {
 		tx.RecallHolder(holder)
 		tx.put(watchedKey(holder.Number), &Watched{})

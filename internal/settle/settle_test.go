@@ -201,12 +201,15 @@ func (p *pair) collect() int {
 
 func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
 	p := newPair(t)
+	old := p.request("")
+	must(p.shards[0].AddLayers(t.Context(), old))
 	p.remember(0)()
+	_, replaying := p.shards[0].AddLayers(t.Context(), old)
 	_, adding := p.shards[0].AddLayers(t.Context(), p.request(""))
 	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true})
 	_, unwalked := All(t.Context(), p)
-	if adding == nil || resuming == nil || unwalked == nil {
-		t.Fatalf("adding: %v; resuming: %v; settling before the walk: %v", adding, resuming, unwalked)
+	if replaying == nil || adding == nil || resuming == nil || unwalked == nil {
+		t.Fatalf("replaying: %v; adding: %v; resuming: %v; settling before the walk: %v", replaying, adding, resuming, unwalked)
 	}
 	must(p.child("")) // the other shard goes on
 	p.settle()
