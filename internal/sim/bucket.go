@@ -27,6 +27,8 @@ type bucket struct {
 	objects *btree.BTreeG[object]
 	uploads []ids.Layer // multipart, and never completed
 	stuck   []ids.Layer // every DELETE of these fails
+	blocks  []uint32    // of holder numbers
+	founded [maxShards + 1]bool
 }
 
 func newBucket(w *world) *bucket {
@@ -70,14 +72,31 @@ func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store
 	return store.Multipart{}, nil
 }
 
-func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (uint32, error) {
-	return lowest, nil
+// ClaimHolders may claim a block although it fails.
+func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _ error) {
+	b.w.sleep(b.w.delay())
+	for block = lowest; slices.Contains(b.blocks, block); block++ {
+	}
+	b.blocks = append(b.blocks, block)
+	if b.w.sleep(b.w.delay()); b.fails() {
+		return 0, errStore
+	}
+	return block, nil
 }
 
-func (b *bucket) RecordFounded(context.Context, ids.Shard) error {
+func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
+	founded := b.founded[shard]
+	if b.w.sleep(b.w.stall()); b.fails() {
+		return false, errStore
+	}
+	return founded, nil
+}
+
+func (b *bucket) RecordFounded(_ context.Context, shard ids.Shard) error {
 	if b.w.sleep(b.w.stall()); b.fails() {
 		return errStore
 	}
+	b.founded[shard] = true
 	return nil
 }
 
@@ -106,17 +125,33 @@ func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
 	return exists, nil
 }
 
+// A deleter is one node's way to the bucket. A forced start may assume that
+// the DELETEs of the old nodes have landed or died.
+type deleter struct {
+	*bucket
+	from *replica
+}
+
 // Delete fails key by key. A key that fails may be deleted all the same, at
 // once or much later.
-func (b *bucket) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
+func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
 	w := b.w
+	if b.from.off {
+		return nil, errStore
+	}
 	for _, d := range doomed {
 		w.logf("DELETE %v", d.Layer())
-		w.oracle.deleteSent(d.Layer())
+		if w.oracle.deleteSent(d.Layer()); w.historian != nil {
+			w.historian.deleteSent(d.Layer())
+		}
 	}
 	w.sleep(w.delay())
 	for _, d := range doomed {
-		remove := func() { b.objects.Delete(objectOf(d.Layer())) }
+		remove := func() {
+			if !b.from.off {
+				b.objects.Delete(objectOf(d.Layer()))
+			}
+		}
 		switch {
 		case slices.Contains(b.stuck, d.Layer()):
 			err = errStore

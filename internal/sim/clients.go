@@ -55,6 +55,8 @@ func onLayer(f func(*world, *layer)) func(*world) {
 
 // found starts the repository, with no faults yet.
 func (w *world) found() {
+	w.logf("%+v", w.mix)
+	w.pace = w.mix.Pace
 	for range w.mix.Shards {
 		w.addShard()
 	}
@@ -73,7 +75,6 @@ func (w *world) found() {
 
 // makeTemplate gives a layer so many children that it forwards the next ones.
 func (w *world) makeTemplate() {
-	const popular = 8
 	root := w.grant(request{verb: add, specs: w.specs(1 + w.rand.IntN(2))})
 	if root == nil {
 		return
@@ -83,11 +84,16 @@ func (w *world) makeTemplate() {
 	}
 	w.template = root.made.layer
 	w.try(w.seal(w.template))
-	for range popular {
-		w.client(0, func() { w.grant(request{verb: add, layer: w.template, specs: w.specs(1)}) })
-	}
+	w.crowd()
 	for w.busy > 0 {
 		w.sleep(maxHop)
+	}
+}
+
+func (w *world) crowd() {
+	const popular = 8
+	for range popular {
+		w.client(0, func() { w.grant(request{verb: add, layer: w.template, specs: w.specs(1)}) })
 	}
 }
 

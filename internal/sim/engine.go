@@ -19,12 +19,14 @@ var (
 type version struct {
 	rows  *btree.Map[string, []byte]
 	index int
+	era   uint64 // how many forced starts came before it
 }
 
 // A ledger is what the replicas of a shard agree on.
 type ledger struct {
 	version
-	guard engine.Guard
+	guard     engine.Guard
+	committed func(keys []string) // if anyone watches
 }
 
 func newLedger() ledger {
@@ -42,9 +44,10 @@ func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
 		return engine.ErrStale
 	}
 	before := l.rows
-	l.version, l.guard.Seq = version{before.Copy(), l.index + 1}, guard.Seq+1
-	return batch.Each(func(op engine.Op, key, value []byte) error {
-		switch op {
+	l.version, l.guard.Seq = version{before.Copy(), l.index + 1, l.era}, guard.Seq+1
+	var keys []string
+	err := batch.Each(func(op engine.Op, key, value []byte) error {
+		switch keys = append(keys, string(key)); op {
 		case engine.Put:
 			l.rows.Set(string(key), value)
 		case engine.Delete:
@@ -52,6 +55,21 @@ func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
 		}
 		return nil
 	})
+	if l.committed != nil {
+		l.committed(keys)
+	}
+	return err
+}
+
+// Get and Scan read a version with no faults.
+func (v version) Get(key []byte) ([]byte, bool, error) {
+	value, found := v.rows.Get(string(key))
+	return value, found, nil
+}
+
+func (v version) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	v.rows.Ascend(string(from), func(key string, value []byte) bool { return key < string(to) && visit([]byte(key), value) })
+	return nil
 }
 
 // A replica is one node's engine.Shard, as unhelpful as that contract allows.
@@ -60,6 +78,7 @@ type replica struct {
 	ledger *ledger
 	seen   version
 	cutOff bool          // it learns only of its own commits
+	off    bool          // a forced start has left it behind
 	landed time.Duration // when its last commit takes effect
 }
 
@@ -87,8 +106,7 @@ func (r *replica) Get(key []byte) ([]byte, bool, error) {
 	if r.read(); r.readFails() {
 		return nil, false, errRead
 	}
-	value, found := r.seen.rows.Get(string(key))
-	return value, found, nil
+	return r.seen.Get(key)
 }
 
 // Scan wipes what it has shown, to expose a visitor that keeps it.
@@ -111,11 +129,13 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 	return err
 }
 
-func (r *replica) Era() uint64 { return 0 }
+func (r *replica) Era() uint64 { return r.seen.era }
 
 func (r *replica) Begin(context.Context) (uint64, error) {
 	if r.w.sleep(r.w.hop()); r.w.chance(r.w.faults.CommitFails) {
 		r.w.after(r.w.late(), func() { r.ledger.begin() })
+		return 0, errTimeout
+	} else if r.off {
 		return 0, errTimeout
 	}
 	r.learn(r.ledger.version)

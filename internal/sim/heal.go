@@ -17,8 +17,8 @@ const (
 	maxRounds = 100
 
 	// lastingTables are the first letters of the rows that are kept for ever:
-	// the state, the holders and their boots, and the fences.
-	lastingTables = "moif"
+	// the state, the holders and their boots, the fences, and the forced starts.
+	lastingTables = "moifE"
 )
 
 // eventually waits until there is nothing to complain of. Its rounds grow, so
@@ -30,7 +30,7 @@ func (w *world) eventually(complaint func() string) {
 			return
 		}
 		if round == maxRounds {
-			w.failf("%s, after %d rounds with no faults", problem, round)
+			w.breach("%s, after %d rounds with no faults", problem, round)
 		}
 		w.sleep(w.pace)
 		w.pace = min(2*w.pace, max(w.mix.Window, 5*time.Minute))
@@ -71,20 +71,29 @@ func (w *world) onEachShard(f func(ids.Shard) errand) {
 	w.insist(errands...)
 }
 
-// heal ends the faults, but for the keys that are stuck. Once every doubt has
-// been cleared up, exactly the reachable layers must be left (P4).
-func (w *world) heal() {
+// calm ends the faults, and waits for all that they have delayed.
+func (w *world) calm() {
 	w.logf("the faults end")
-	w.faults, w.pace = faults{}, max(w.pace, maxSlow)
+	w.faults, w.pace, w.freshLoads = faults{}, max(w.pace, maxSlow), false
 	w.eventually(func() string {
 		if w.busy > 0 || w.now < w.lastDue {
 			return "no progress: a call has not returned"
 		}
 		return ""
 	})
+	w.setClocks()
+}
+
+func (w *world) setClocks() {
 	for _, c := range w.shards {
 		c.skew = 0
 	}
+}
+
+// heal ends the faults, but for the keys that are stuck. Once every doubt has
+// been cleared up, exactly the reachable layers must be left (P4).
+func (w *world) heal() {
+	w.calm()
 	w.onEachShard(w.resumeCollector)
 	w.removeNames()
 

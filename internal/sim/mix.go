@@ -95,6 +95,15 @@ func (m *mix) favourClocks(w *world) {
 	m.Weights["checkpoint"], m.Weights["clock"] = 50, 15
 }
 
+// favourLosses gives a forced start something to lose: links, names and fences,
+// on several shards. The work is split between two spells.
+func (m *mix) favourLosses(w *world) {
+	m.Shards, m.Template, m.Actions = oneOf(w, 1, 2, 2, 2, 3, 3), true, 8+w.rand.IntN(25)
+	m.Span = oneOf[time.Duration](w, 10, 20, 40) * time.Second
+	m.Pace = m.Span / oneOf[time.Duration](w, 4, 8, 16)
+	m.Weights["fork"], m.Weights["purge"], m.Weights["rename"] = oneOf(w, 10, 40), oneOf(w, 0, 5, 15), oneOf(w, 0, 5, 20)
+}
+
 func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
 
 // lately picks from a list, most often near its end, where the action is. It

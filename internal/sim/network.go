@@ -124,13 +124,37 @@ type peers struct {
 	n *node
 }
 
-func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (none R, _ error) {
+func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
+	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
+}
+
+func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R, error)) (none R, _ error) {
 	if p.n.stopped {
 		return none, errNoReply
 	}
-	return message[R]{to: to, what: what, serve: func(n *node) (R, error) {
-		return call(n.Shard, context.Background(), req)
-	}}.send(p.n.w)
+	return message[R]{to: to, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
+}
+
+func (p peers) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+	what := saying("SettleShard, mending: %v, from %x", req.Mend, req.From)
+	if req.FinishAt != 0 {
+		what = saying("Finish at %d", req.FinishAt)
+	}
+	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.SettleShardResponse, error) { return n.settler.SettleShard(ctx, req) })
+}
+
+func (p peers) Remind(ctx context.Context, req *api.RemindRequest) (*api.RemindResponse, error) {
+	what := saying("Remind of fences %v and holders %v", req.Fenced, req.Holders)
+	if len(req.Links) > 0 {
+		what = saying("Remind of links")
+	} else if len(req.Named) > 0 {
+		what = saying("Remind of names")
+	}
+	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.RemindResponse, error) { return n.settler.Remind(ctx, req) })
+}
+
+func (p peers) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
+	return post(p, ids.Shard(req.Shard), saying("FindLinks"), func(n *node) (*api.FindLinksResponse, error) { return n.settler.FindLinks(ctx, req) })
 }
 
 func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {

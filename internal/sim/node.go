@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -21,6 +22,7 @@ type cluster struct {
 	id     ids.Shard
 	ledger ledger
 	skew   time.Duration // of the leader's wall clock
+	floor  time.Time     // which that clock never falls below; see force
 	nodes  []*node       // the last is the one that should lead
 }
 
@@ -29,6 +31,7 @@ type cluster struct {
 type node struct {
 	*shard.Shard
 	collector *collector.Collector
+	settler   *settle.Shard
 
 	w       *world
 	name    string
@@ -55,7 +58,9 @@ type sleeper struct {
 
 func (w *world) addShard() {
 	c := &cluster{id: ids.Shard(len(w.shards)), ledger: newLedger()}
-	w.shards = append(w.shards, c)
+	if w.shards = append(w.shards, c); w.historian != nil {
+		c.ledger.committed = func(keys []string) { w.historian.committed(c, keys) }
+	}
 	w.elect(c, 0)
 }
 
@@ -79,18 +84,26 @@ func (n *node) start() (err error) {
 	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
 		return err
 	}
-	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}}
+	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era()}
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica}, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
+	}
+	n.settler = &settle.Shard{
+		ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n},
+		Config: n.collector.Config, Batch: w.mix.Sizes.Batch, Log: n.collector.Log,
 	}
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
 		return err
 	}
 	w.logf("serves")
 	n.serving = true
-	for _, c := range slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores()) {
+	chores := slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
+	if w.historian != nil { // or they would only poll
+		chores = append(chores, n.settler.Chores()...)
+	}
+	for _, c := range chores {
 		w.spawn(n.name, w.upTo(w.pace), func() { n.repeat(c) })
 	}
 	return nil
@@ -110,7 +123,13 @@ func (n *node) stop(why error) {
 	}
 }
 
-func (n *node) Wall() time.Time          { return dawn.Add(n.w.now + n.cluster.skew) }
+func (n *node) Wall() time.Time {
+	if wall := dawn.Add(n.w.now + n.cluster.skew); wall.After(n.cluster.floor) {
+		return wall
+	}
+	return n.cluster.floor
+}
+
 func (n *node) Monotonic() time.Duration { return n.w.now }
 
 func (n *node) Committed() catalog.Committed { return n.order.Committed() }
@@ -181,7 +200,7 @@ func (n *node) repeat(c chore.Chore) {
 	w.current.turn = &n.turn
 	for w.sleep(0); !n.stopped; {
 		rest, err := c.Step(context.Background())
-		if rest >= 50*time.Millisecond || err != nil {
+		if prompt := w.freshLoads && c.Name == "compare loads"; rest >= 50*time.Millisecond && !prompt || err != nil {
 			rest += w.pace/2 + w.upTo(w.pace)
 		}
 		await(&w.scheduler, func(wake func(bool)) {

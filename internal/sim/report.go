@@ -43,6 +43,24 @@ const (
 	refusedMismatch
 	refusedNamed
 	namingLost
+
+	linkHoldLost
+	linkForgotten
+	sealLost
+	chainLost
+	fenceLost
+	holderLost
+	listingLost
+	nameDangled
+	forcedWhileSettling
+	otherBranch
+	returnedWhole
+	returnedBroken
+	grantedOnLoss
+	unsettledByOther
+	grantedAfterSettling
+	executedAgain
+	trapSprung
 	pathCount
 )
 
@@ -80,6 +98,24 @@ var pathNames = [pathCount]string{
 	refusedMismatch:      "token_mismatch",
 	refusedNamed:         "snapshot_named",
 	namingLost:           "a naming lost to a deletion",
+
+	linkHoldLost:         "a forced start lost a link's hold",
+	linkForgotten:        "a forced start lost or revived a link",
+	sealLost:             "a forced start lost a seal above another shard's reference",
+	chainLost:            "a forced start lost a layer above another shard's reference",
+	fenceLost:            "a forced start lost a fence that another shard has",
+	holderLost:           "a forced start lost a holder",
+	listingLost:          "a forced start lost a shard's joining",
+	nameDangled:          "a forced start left a name dangling",
+	forcedWhileSettling:  "a start was forced before all were settled",
+	otherBranch:          "a start was forced to another branch",
+	returnedWhole:        "a reference returned whole",
+	returnedBroken:       "a reference returned broken",
+	grantedOnLoss:        "a shard granted on a chain through lost rows",
+	unsettledByOther:     "a shard was unsettled by another's loss",
+	grantedAfterSettling: "a forced shard granted under a link",
+	executedAgain:        "a request was executed again",
+	trapSprung:           "a start was forced under a call between shards",
 }
 
 // Paths counts the schedules that reached each rare path.
@@ -92,20 +128,21 @@ func (p *Paths) Add(other Paths) {
 	}
 }
 
-// Missed names the paths that were never reached.
-func (p Paths) Missed() (names []string) {
-	for i, n := range p {
-		if n == 0 {
+// Missed names the family's paths that were never reached.
+func (f Family) Missed(p Paths) (names []string) {
+	for i := f.from; i < f.to; i++ {
+		if p[i] == 0 {
 			names = append(names, pathNames[i])
 		}
 	}
 	return names
 }
 
-func (p Paths) String() string {
+// Table has a line for each of the family's paths.
+func (f Family) Table(p Paths) string {
 	var b strings.Builder
-	for i, n := range p {
-		fmt.Fprintf(&b, "%9d  %s\n", n, pathNames[i])
+	for i := f.from; i < f.to; i++ {
+		fmt.Fprintf(&b, "%9d  %s\n", p[i], pathNames[i])
 	}
 	return b.String()
 }

@@ -65,7 +65,7 @@ type turn struct {
 // unwind is the panic that ends a waiting task when its schedule is over.
 type unwind struct{}
 
-func (s *scheduler) failf(format string, args ...any) {
+func (s *scheduler) breach(format string, args ...any) {
 	if s.violation == "" {
 		s.violation = fmt.Sprintf(format, args...)
 	}
@@ -108,7 +108,7 @@ func (s *scheduler) newTask() *task {
 // catch turns a panic in the code under test into a violation with a seed.
 func (s *scheduler) catch() {
 	if r := recover(); r != nil && r != (unwind{}) {
-		s.failf("panic: %v\n%s", r, debug.Stack())
+		s.breach("panic: %v\n%s", r, debug.Stack())
 	}
 }
 
@@ -174,7 +174,7 @@ func (s *scheduler) runUntilEndOf(name string, script func()) {
 	})
 	for !ended && s.violation == "" {
 		if s.step++; s.step > maxSteps || len(s.events) == 0 {
-			s.failf("no progress: the schedule has not ended after %d steps", s.step)
+			s.breach("no progress: the schedule has not ended after %d steps", s.step)
 			return
 		}
 		e := heap.Pop(&s.events).(*event)

@@ -10,7 +10,8 @@
 // A schedule has three parts. Clients work under faults (clients.go), while
 // the oracle judges each reply and each DELETE (oracle.go). Then the faults
 // end, and the garbage must go. Then, as a rule, everything is dropped, and
-// nothing may be left (heal.go).
+// nothing may be left (heal.go). Schedules with forced starts have a script
+// (force.go) and a judge (historian.go) of their own.
 package sim
 
 import (
@@ -27,11 +28,27 @@ type Result struct {
 	Trace     []string // only from Trace
 }
 
+// A Family is a kind of schedule. Each has seeds of its own, so that adding to
+// one moves no seed of another.
+type Family struct {
+	script   func(*world)
+	from, to path // the rare paths that it is meant to reach
+}
+
+var (
+	// Ordinary schedules have every fault but the loss of commits.
+	Ordinary = Family{(*world).ordinary, 0, linkHoldLost}
+	// Linked schedules are ordinary ones that all favour links.
+	Linked = Family{(*world).linked, rootForwarded, fencesCopied}
+	// Forced schedules also take shards back to earlier commits.
+	Forced = Family{(*world).forced, linkHoldLost, pathCount}
+)
+
 // Run runs the schedule of a seed.
-func Run(seed uint64) Result { return run(seed, false) }
+func (f Family) Run(seed uint64) Result { return f.run(seed, false) }
 
 // Trace is Run with a record of what happened, which makes it slower.
-func Trace(seed uint64) Result { return run(seed, true) }
+func (f Family) Trace(seed uint64) Result { return f.run(seed, true) }
 
 // dawn is the true time at which each schedule starts.
 var dawn = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -47,28 +64,27 @@ type world struct {
 	bucket *bucket
 	oracle *oracle
 
+	historian *historian // only where starts are forced
+	trap      trap
+	misled    bool // commits were lost, so the oracle is only the clients' memory
+
 	template  *layer   // the popular parent, if there is one
 	linkHolds []string // overheard between shards
 
-	busy    int           // clients, and their requests, that have not finished
-	lastDue time.Duration // when the longest delay so far ends
-	pace    time.Duration // how far a chore's rest may be stretched
-	reached Paths
-	tracing bool
-	trace   []string
+	busy       int           // clients, and their requests, that have not finished
+	lastDue    time.Duration // when the longest delay so far ends
+	pace       time.Duration // how far a chore's rest may be stretched
+	freshLoads bool          // but not that of comparing loads, so shards go on forwarding
+	reached    Paths
+	tracing    bool
+	trace      []string
 }
 
-func run(seed uint64, tracing bool) Result {
+func (f Family) run(seed uint64, tracing bool) Result {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing}
 	w.mix = w.drawMix()
-	w.pace, w.bucket, w.oracle = w.mix.Pace, newBucket(w), newOracle(w)
-	w.logf("%+v", w.mix)
-	w.runUntilEndOf("script", func() {
-		w.found()
-		w.work()
-		w.heal()
-		w.finish()
-	})
+	w.bucket, w.oracle = newBucket(w), newOracle(w)
+	w.runUntilEndOf("script", func() { f.script(w) })
 	result := Result{Violation: w.violation, Steps: w.step, Reached: w.reached}
 	if tracing {
 		names := nicknames{}
@@ -78,6 +94,26 @@ func run(seed uint64, tracing bool) Result {
 		result.Violation = names.shorten(result.Violation)
 	}
 	return result
+}
+
+func (w *world) ordinary() {
+	w.found()
+	w.work()
+	w.heal()
+	w.finish()
+}
+
+func (w *world) linked() {
+	w.mix.favourLinks(w)
+	w.mix.Weights["restore"], w.mix.Actions, w.freshLoads = 30, w.mix.Actions*3/2, true
+	w.ordinary()
+}
+
+// failf reports what the oracle objects to, for as long as it can be believed.
+func (w *world) failf(format string, args ...any) {
+	if !w.misled {
+		w.breach(format, args...)
+	}
 }
 
 func (w *world) logf(format string, args ...any) {

@@ -32,9 +32,13 @@ func defaultSchedules() uint64 {
 	return enough
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T)    { try(t, Ordinary) }
+func TestLinkRaces(t *testing.T)    { try(t, Linked) }
+func TestForcedStarts(t *testing.T) { try(t, Forced) }
+
+func try(t *testing.T, f Family) {
 	if *onlySeed != 0 {
-		r := Trace(*onlySeed)
+		r := f.Trace(*onlySeed)
 		t.Log("\n" + strings.Join(r.Trace, "\n"))
 		if r.Violation != "" {
 			t.Fatalf("seed %d: %s", *onlySeed, r.Violation)
@@ -43,21 +47,21 @@ func TestSchedules(t *testing.T) {
 	}
 	// The heap is tiny, and would otherwise be collected all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
-	total, failed := runSeeds(*firstSeed, *firstSeed+*schedules)
+	total, failed := runSeeds(f, *firstSeed, *firstSeed+*schedules)
 	if len(failed) > 0 {
 		seed := slices.Min(failed)
-		r := Trace(seed)
-		t.Fatalf("seed %d: %s\n%s\nFor the whole trace: go test ./internal/sim -run Schedules -seed %[1]d",
-			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"))
+		r := f.Trace(seed)
+		t.Fatalf("seed %d: %s\n%s\nFor the whole trace: go test ./internal/sim -run %s -seed %[1]d",
+			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"), t.Name())
 	}
-	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, total.Reached)
-	if missed := total.Reached.Missed(); len(missed) > 0 && *schedules >= enough {
+	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, f.Table(total.Reached))
+	if missed := f.Missed(total.Reached); len(missed) > 0 && *schedules >= enough {
 		t.Errorf("no schedule reached: %q", missed)
 	}
 }
 
 // runSeeds stops at a failure, but finishes every seed below it.
-func runSeeds(next, end uint64) (total Result, failed []uint64) {
+func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -68,7 +72,7 @@ func runSeeds(next, end uint64) (total Result, failed []uint64) {
 				seed := next
 				next++
 				mu.Unlock()
-				r := Run(seed)
+				r := f.Run(seed)
 				mu.Lock()
 				total.Steps += r.Steps
 				if total.Reached.Add(r.Reached); r.Violation != "" {
@@ -82,8 +86,9 @@ func runSeeds(next, end uint64) (total Result, failed []uint64) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for seed := range uint64(10) {
-		plain, first, second := Run(seed), Trace(seed), Trace(seed)
+	for seed := range uint64(20) {
+		f := []Family{Ordinary, Forced}[seed/10]
+		plain, first, second := f.Run(seed), f.Trace(seed), f.Trace(seed)
 		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
 			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
 		}

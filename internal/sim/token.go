@@ -120,6 +120,9 @@ func (r *request) serve(n *node, asked moment) error {
 
 // decided takes a token's outcome, of which there may be only one (P3).
 func (o *oracle) decided(r *request, outcome string, asked moment) bool {
+	if h := o.w.historian; h != nil && !r.impostor {
+		h.decided(r, outcome, asked)
+	}
 	switch {
 	case r.impostor:
 		o.w.failf("one token, two requests: %v got %s", r, outcome)

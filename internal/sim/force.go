@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/settle"
+)
+
+// forced is the script of a schedule with forced starts. Clients work through
+// two spells of faults, so that some of their work meets a settled catalog.
+func (w *world) forced() {
+	w.mix.favourLosses(w)
+	w.historian, w.freshLoads = newHistorian(w), true
+	w.found()
+	if w.chance(0.6) {
+		w.setTrap()
+	}
+	w.spell(w.trap.left == 0 || w.chance(0.6))
+	if w.mix.Joins = false; w.chance(0.7) {
+		w.lull()
+	}
+	w.spell(w.chance(0.4))
+	w.trap = trap{}
+	w.setClocks() // fsck cannot end while a link's new tokens are born expired
+	w.calm()
+	w.bucket.stuck = nil
+	w.mend()
+	w.dropAll()
+}
+
+func (w *world) spell(forces bool) {
+	if forces {
+		w.client(w.mix.Span/4+w.upTo(w.mix.Span*3/4), w.disaster)
+	}
+	for range w.rand.IntN(3) {
+		w.client(w.upTo(w.mix.Span/2), w.moveCrowd)
+	}
+	w.work()
+}
+
+// lull lets the shards settle while the messages from before are still on their way.
+func (w *world) lull() {
+	w.logf("the faults pause")
+	w.faults = faults{}
+	w.setClocks()
+	if w.awaitSettling(); w.chance(0.7) {
+		w.resumeAll()
+	}
+}
+
+// awaitSettling gives up after a while, since a fault may stand in the way.
+func (w *world) awaitSettling() {
+	for end := w.now + maxLate; !w.historian.settled && w.now < end; {
+		w.sleep(5 * maxHop)
+	}
+}
+
+// moveCrowd makes a newer layer the popular one, so that chains cross several shards.
+func (w *world) moveCrowd() {
+	if s := w.anySnapshot(); s != nil {
+		w.template = s.layer
+		w.crowd()
+	}
+}
+
+// disaster forces one or more starts, together or one after another.
+func (w *world) disaster() {
+	for more := true; more; more = w.chance(0.5) {
+		c := w.anyShard()
+		if w.template != nil && w.chance(0.2) {
+			c = w.shards[w.template.id.Shard]
+		}
+		if w.force(c); w.chance(0.6) {
+			w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
+		}
+	}
+}
+
+// force turns a shard's nodes off, and starts it from a log of any age and branch.
+func (w *world) force(c *cluster) {
+	const serialsPerMilli = 4096
+	logs, lost := w.historian.logs[c.id], c.ledger.version
+	if len(logs) == 0 {
+		return // it has never been ready
+	}
+	back := w.rand.IntN(min(len(logs), oneOf(w, 3, 10, 30, len(logs))))
+	log := logs[len(logs)-1-back]
+	w.logf("shard %d is forced from commit %d back to commit %d", c.id, lost.index, log.index)
+	w.reachIf(log.era != lost.era, otherBranch)
+
+	// A forced start assumes that the clock is past every serial.
+	state := lost.view(c.id).State()
+	if past := time.UnixMilli(int64(state.NextSerial()/serialsPerMilli) + 1); past.After(c.floor) {
+		c.floor = past
+	}
+	// The nodes that knew of a later era than the log's may all be gone.
+	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1}
+	c.ledger.begin()
+	for _, n := range c.nodes {
+		n.replica.off, n.replica.cutOff = true, true
+		n.stop(errors.New("turned off"))
+	}
+	w.misled = true
+	w.historian.forced(c, lost)
+	w.client(w.upTo(maxSlow), w.operate)
+}
+
+// operate is what an operator and the hosts do after a forced start, or some of it.
+// Meanwhile a user tries to delete a snapshot that has a name.
+func (w *world) operate() {
+	if w.chance(0.5) {
+		w.client(0, w.registerNew)
+		w.client(0, func() { w.try(w.register(w.anyHolder())) })
+	}
+	if s := w.oracle.lastNamed[oneOf(w, names...)]; s != nil {
+		w.client(0, func() { w.try(w.end(s)) })
+	}
+	if w.chance(0.5) {
+		w.pinAgain()
+	}
+	if w.chance(0.5) {
+		w.client(w.upTo(maxSlow), w.fsck)
+	}
+	if w.chance(0.6) {
+		for range 1 + w.rand.IntN(4) {
+			w.sleep(w.upTo(w.mix.Span / 4))
+			w.resumeAll()
+		}
+	}
+}
+
+func (w *world) resumeAll() {
+	for _, c := range w.shards {
+		w.client(0, func() { w.try(w.resumeCollector(c.id)) })
+	}
+}
+
+// fsck runs rounds beside those of the shards.
+func (w *world) fsck() {
+	for range 4 {
+		if _, err := settle.All(context.Background(), peers{n: &node{w: w}}); err == nil {
+			return
+		}
+	}
+}
+
+func (w *world) pinAgain() {
+	for _, r := range w.oracle.refs {
+		if r.holder != nil && !r.endAsked && r.layer.sealed != 0 {
+			w.client(w.upTo(maxSlow), func() { w.grant(request{verb: pin, layer: r.layer, holder: r.holder}) })
+		}
+	}
+}
+
+// mend waits for the shards to settle by themselves, and resumes them. Exactly
+// the reachable layers must then be left (P4).
+func (w *world) mend() {
+	h := w.historian
+	w.eventually(func() string {
+		if !h.settled {
+			return "no progress: the shards have not settled"
+		}
+		return ""
+	})
+	// The historian objects if one of these deletions leaves its name behind.
+	for _, n := range h.names() {
+		w.insist(w.endClaim(h.claimsByName[n.Snapshot.String()]))
+	}
+	w.onEachShard(w.resumeCollector)
+	w.eventually(h.garbage)
+	w.removeNames()
+}
+
+// dropAll ends one shard's references after another's, which leaves parents to
+// their links. In the end nothing may be left.
+func (w *world) dropAll() {
+	h := w.historian
+	for _, shard := range w.rand.Perm(len(w.shards)) {
+		var errands []errand
+		for _, c := range h.claims {
+			if c.stands && c.chain[0].Shard == ids.Shard(shard) {
+				errands = append(errands, w.endClaim(c))
+			}
+		}
+		w.insist(errands...)
+		w.eventually(h.garbage)
+	}
+	w.oracle, w.misled = newOracle(w), false // it can be believed again, now that it knows of nothing
+	w.eventually(w.leftovers)
+	w.onEachShard(w.check)
+	w.onEachShard(w.countsAreZero)
+}
+
+// endClaim ends a reference that no client may have been told of.
+func (w *world) endClaim(c *claim) errand {
+	if r := w.oracle.refNames[c.name]; r != nil {
+		return w.end(r)
+	}
+	c.endAsked = true
+	r := &ref{name: c.name, endAsked: true}
+	if c.holder != 0 {
+		r.holder = &holder{}
+	}
+	return w.end(r)
+}

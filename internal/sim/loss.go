@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// forced takes back those promises that rested on a shard's lost commits, and no others.
+func (h *historian) forced(c *cluster, lost version) {
+	w, was, is := h.w, lost.view(c.id), h.view(c.id)
+	w.reachIf(!h.settled, forcedWhileSettling)
+	h.states[c.id], h.forcedAt[c.id], h.restarts[c.id], h.settled = is.State(), moment(w.step), true, false
+	for id := range h.parents {
+		if id.Shard == c.id && stateIn(was, id) != stateIn(is, id) {
+			h.shaken[id] = true
+		}
+	}
+	for _, r := range h.claims {
+		stood := r.stands
+		r.stands = h.hasRow(r)
+		if r.promised && (!r.stands || h.flaw(r) != "") {
+			w.logf("%s is lost", r.name)
+			r.promised, r.shielded = false, r.chain
+		}
+		if r.stands && !stood {
+			w.logf("%s returns", r.name)
+			w.reachIf(h.flaw(r) == "", returnedWhole)
+			w.reachIf(h.flaw(r) != "", returnedBroken)
+		}
+	}
+	// An add may have been forwarded to any shard.
+	maps.DeleteFunc(h.outcomes, func(r *request, _ string) bool { return r.verb == add || r.layer.id.Shard == c.id })
+
+	h.fences = nil
+	for _, other := range w.shards {
+		h.fences = append(h.fences, h.view(other.id).Fenced(0, maxSteps)...)
+	}
+	for _, r := range w.oracle.holders {
+		if !slices.Contains(h.fences, r.number()) {
+			r.fenced = 0
+		}
+	}
+	h.named = h.names()
+	h.countLosses(c.id, was, is)
+}
+
+func (h *historian) countLosses(shard ids.Shard, was, is *catalog.View) {
+	w, before, after := h.w, was.State(), is.State()
+	w.reachIf(len(is.Holds(0, 0, maxSteps)) < len(was.Holds(0, 0, maxSteps)), linkHoldLost)
+	w.reachIf(after.Counts.Links != before.Counts.Links, linkForgotten)
+	w.reachIf(shard == 0 && after.Shards < before.Shards, listingLost)
+	w.reachIf(slices.ContainsFunc(h.fences, func(n uint32) bool { return !slices.Contains(is.Fenced(0, maxSteps), n) }), fenceLost)
+	w.reachIf(slices.ContainsFunc(h.named, h.dangles), nameDangled)
+	holders, _ := h.view(0).Holders(nil, "", ids.Holder{}, maxSteps)
+	w.reachIf(len(holders) < len(h.hosts), holderLost)
+	for _, c := range h.claims {
+		for _, id := range c.chain {
+			if c.stands && id.Shard == shard && c.chain[0].Shard != shard {
+				w.reachIf(stateIn(is, id) == catalog.Open, sealLost)
+				w.reachIf(stateIn(is, id) == catalog.Deleted, chainLost)
+			}
+		}
+	}
+}
+
+func unsettled(s catalog.State) bool { return s.Recovery.Unsettled() }
+
+// stateChanged notes a resume, and objects to an alarm on a settled shard.
+func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
+	w, now := h.w, h.states[shard]
+	if unsettled(now) != unsettled(before) {
+		w.logf("shard %d is unsettled: %v", shard, unsettled(now))
+		w.reachIf(h.forcedAt[shard] == 0, unsettledByOther)
+	}
+	switch {
+	case now.Paused == before.Paused:
+	case now.Paused == "":
+		// It may now delete what it lost, and let go of what is above that.
+		w.logf("shard %d is resumed", shard)
+		for _, c := range h.claims {
+			if i := slices.IndexFunc(c.shielded, func(id ids.Layer) bool { return id.Shard == shard }); i >= 0 {
+				c.shielded = c.shielded[:i]
+			}
+		}
+	case h.settled && now.Paused != operatorsPause && !unsettled(now):
+		w.breach("alarm raised: shard %d is paused with %q", shard, now.Paused)
+	}
+}
+
+// noteSettling requires, once all are settled, that whatever stands is whole.
+// From then on it is promised, even if it had ended or been lost.
+func (h *historian) noteSettling() {
+	was := h.settled
+	h.settled = !slices.Contains(h.restarts[:], true) && !slices.ContainsFunc(h.states[:], unsettled)
+	if was || !h.settled {
+		return
+	}
+	h.w.logf("all are settled")
+	h.settledAt = moment(h.w.step)
+	clear(h.shaken)
+	for _, c := range h.claims {
+		if !c.stands {
+			continue
+		}
+		c.promised = true
+		if flaw := h.flaw(c); flaw != "" {
+			h.w.breach("settled broken: %s stands, but %s", c.name, flaw)
+		}
+	}
+}
+
+func (h *historian) names() []catalog.Name {
+	return h.view(0).Names(ids.Snapshot{}, "", "", len(names))
+}
+
+func (h *historian) dangles(n catalog.Name) bool { return !h.claimsByName[n.Snapshot.String()].stands }
+
+func (h *historian) checkNames() {
+	for _, n := range h.names() {
+		if h.dangles(n) {
+			h.w.breach("dangling name: %s points to %v, which is gone", n.Name, n.Snapshot)
+		}
+	}
+}
+
+// namesChanged lets only a client remove the name of a promised snapshot.
+func (h *historian) namesChanged() {
+	before := h.named
+	h.named = h.names()
+	for _, n := range before {
+		removes := func(s *naming) bool { return s.req.Name == n.Name && s.req.Snapshot == "" }
+		if _, err := h.view(0).Name(n.Name); err != nil && h.claimsByName[n.Snapshot.String()].promised && !slices.ContainsFunc(h.w.oracle.namings, removes) {
+			h.w.breach("name lost: %s pointed to %v, and nobody has removed it", n.Name, n.Snapshot)
+		}
+	}
+}
+
+// checkFences requires of every shard each fence that survived, or was acknowledged since.
+func (h *historian) checkFences() {
+	fences := slices.Clip(h.fences)
+	for _, r := range h.w.oracle.holders {
+		if r.fenced != 0 {
+			fences = append(fences, r.number())
+		}
+	}
+	for _, c := range h.w.shards {
+		for _, number := range fences {
+			if h.states[c.id].Ready && !slices.Equal(h.view(c.id).Fenced(number-1, 1), []uint32{number}) {
+				h.w.breach("fence lost: shard %d does not refuse holder number %d", c.id, number)
+			}
+		}
+	}
+}
