@@ -60,6 +60,7 @@ type peer struct {
 	node        cluster.Node
 	orders      map[string]cluster.Order // that it last said it has
 	silentSince time.Time
+	forgetAt    time.Time // if it stays silent, and has no replicas
 	watched     bool
 }
 
@@ -68,6 +69,9 @@ type message struct {
 	cluster.Report
 	Serial uint64
 	Live   []string
+	// Missed has the silent nodes, and how much longer each stays known. A new
+	// node would else never hear of one that a forced start took off the lists.
+	Missed map[string]time.Duration `json:",omitempty"`
 	Orders map[string]cluster.Order `json:",omitempty"`
 }
 
@@ -220,7 +224,12 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	p.mu.Lock()
-	m := message{Serial: p.serial, Orders: p.orders}
+	m := message{Serial: p.serial, Missed: map[string]time.Duration{}, Orders: p.orders}
+	for url, peer := range p.peers {
+		if left := time.Until(peer.forgetAt); left > 0 && p.orders[url].Duty != cluster.Removed {
+			m.Missed[url] = left
+		}
+	}
 	p.mu.Unlock()
 	view := p.View()
 	m.Report = view.Nodes[p.opts.Self.URL].Report
@@ -266,13 +275,21 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 	if !peer.node.Live {
 		p.opts.Log.Info("node is up", "node", m.URL)
 	}
-	peer.node, peer.silentSince = cluster.Node{Report: m.Report, Asked: asked, Live: true}, time.Time{}
+	peer.node = cluster.Node{Report: m.Report, Asked: asked, Live: true}
+	peer.silentSince, peer.forgetAt = time.Time{}, time.Time{}
 	for shard, members := range m.Members {
 		p.learn(shard, members)
 	}
 	peer.orders = m.Orders
 	p.obey(m.Orders)
 	p.meet(m.Live...)
+	for url, left := range m.Missed {
+		// It is forgotten no later than there, or two nodes could remind each other for ever.
+		if p.peers[url] == nil && url != "" && url != p.opts.Self.URL {
+			p.meet(url)
+			p.peers[url].forgetAt = asked.Add(left)
+		}
+	}
 	if news {
 		signal(&p.changed)
 	}
@@ -288,7 +305,10 @@ func (p *Peers) missed(url string, err error) bool {
 		peer.node.Live, peer.silentSince = false, time.Now()
 		signal(&p.changed)
 	}
-	expected := time.Since(peer.silentSince) < p.opts.ForgetAfter || slices.Contains(p.opts.Seeds, url)
+	if peer.forgetAt.IsZero() {
+		peer.forgetAt = peer.silentSince.Add(p.opts.ForgetAfter)
+	}
+	expected := time.Now().Before(peer.forgetAt) || slices.Contains(p.opts.Seeds, url)
 	if expected && p.orders[url].Duty != cluster.Removed {
 		return false
 	}

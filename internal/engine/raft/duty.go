@@ -18,7 +18,7 @@ const spreadPatience = 2 * time.Second
 func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error) {
 	view, old := e.peers.View(), e.peers.Duty(url)
 	if _, known := view.Nodes[url]; !known && old == cluster.InService {
-		return nil, fmt.Errorf("%w: no node is called %q; give its url as tidemark topology shows it", cluster.ErrRefused, url)
+		return nil, fmt.Errorf("%w: no node is called %q; give its url as tidemark topology shows it. A dead node with no replicas is forgotten after replace_after, and needs no removal", cluster.ErrRefused, url)
 	}
 	if duty != cluster.InService && old == cluster.InService {
 		if err := view.MayLeave(url); err != nil {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -131,6 +132,53 @@ func TestTheLastFounderIsRemoved(t *testing.T) {
 	}
 	c.want(0, "k", "v")
 	c.want(1, "k", "v")
+}
+
+// A forced start leaves such a node: dead, no founder, and on no shard's list.
+func TestANewNodeHearsOfADeadOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	founder, dead, late := c.nodes[0], c.addNode(), c.addNode()
+	c.start(founder, dead)
+	c.settle(1)
+	dead.stop()
+	c.eventually(func() error {
+		if founder.engine.Load().View().Nodes[dead.url].Silent == 0 {
+			return errors.New("the founder has not missed it")
+		}
+		return nil
+	})
+	late.start()
+	c.eventually(func() error {
+		_, err := late.engine.Load().SetDuty(t.Context(), dead.url, cluster.Removed)
+		return err
+	})
+	c.awaitForgotten(dead)
+}
+
+func TestNodesDoNotRemindEachOtherOfADeadOneForEver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.config.ReplaceAfter = 3 * time.Second
+	dead := c.addNode()
+	c.start(c.nodes...)
+	c.settle(1)
+	dead.stop()
+	time.Sleep(c.config.ReplaceAfter / 2)
+	c.addNode().start()
+	c.awaitForgotten(dead)
+}
+
+func (c *testCluster) awaitForgotten(dead *testNode) {
+	c.Helper()
+	c.eventually(func() error {
+		for _, n := range c.up() {
+			if _, known := n.engine.Load().View().Nodes[dead.url]; known {
+				return fmt.Errorf("%s still knows the dead node", n.url)
+			}
+		}
+		return nil
+	})
 }
 
 func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
