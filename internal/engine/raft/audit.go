@@ -2,20 +2,59 @@ package raft
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
 // An audit compares a replica's digests with those of the others. Followers do
-// it too, so that a difference is not forgotten when the leader changes.
+// it too, so that a difference is not forgotten when the leader changes. Each
+// keeps it in a file too: after a restart, finding it again could take hours.
 type audit struct {
+	file  string
+	saved map[string][]byte // what is in it; only the replica's run uses this
+
 	mu      sync.Mutex
 	differs map[string][]byte // by node, the start of the range that differs
+}
+
+func (a *audit) recall(file string) error {
+	a.file, a.differs = file, map[string][]byte{}
+	data, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &a.saved)
+	}
+	maps.Copy(a.differs, a.saved)
+	return err
+}
+
+// remember does not hold the lock while it syncs, because the arbiter asks for trouble.
+func (a *audit) remember() error {
+	a.mu.Lock()
+	differs := maps.Clone(a.differs)
+	a.mu.Unlock()
+	if maps.EqualFunc(differs, a.saved, bytes.Equal) {
+		return nil
+	}
+	data, err := json.Marshal(differs)
+	if err == nil {
+		err = dirs.WriteFile(a.file, data)
+	}
+	if err == nil {
+		a.saved = differs
+	}
+	return err
 }
 
 func (a *audit) compare(view cluster.View, r *replica) {
@@ -33,9 +72,6 @@ func (a *audit) compare(view cluster.View, r *replica) {
 		switch same := own[i].Sum == theirs.Sum; {
 		case !same && !known:
 			r.k.log.Error("replicas differ; deletion stops on this shard", "node", url, "index", theirs.Index, "from", fmt.Sprintf("%q", own[i].From))
-			if a.differs == nil {
-				a.differs = map[string][]byte{}
-			}
 			a.differs[url] = own[i].From
 		case same && known && bytes.Equal(from, own[i].From):
 			r.k.log.Info("replicas agree again", "node", url)

@@ -197,11 +197,39 @@ func TestReplicasThatDifferAreTrouble(t *testing.T) {
 	c.must(err)
 	c.isolate("")
 	wantTrouble(true)
+
+	// Whoever leads after a restart of all knows it before it has compared anything.
+	c.eventually(func() error {
+		for _, n := range c.nodes {
+			if n.engine.Load().Trouble(0) == nil {
+				return fmt.Errorf("%s has not found the difference", n.url)
+			}
+		}
+		return nil
+	})
+	restart := func(troubled bool) {
+		t.Helper()
+		c.stop(c.nodes...)
+		c.start(c.nodes...)
+		if err := c.write(0, "z", "right").engine.Load().Trouble(0); (err != nil) != troubled {
+			t.Fatalf("after a restart, the leader's trouble is %v", err)
+		}
+	}
+	restart(true)
+
+	c.settle(3)
 	n.stop()
 	n.wipe()
 	wantTrouble(true)
 	n.start()
 	wantTrouble(false)
+	c.eventually(func() (err error) {
+		for _, n := range c.nodes {
+			err = errors.Join(err, n.engine.Load().Trouble(0))
+		}
+		return err
+	})
+	restart(false)
 }
 
 func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,9 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 		return nil, err
 	}
 	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1)}
+	if err := r.audit.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
+		return nil, fmt.Errorf("reading which replicas differ: %w", err)
+	}
 	r.leader.Store(new(raftio.LeaderInfo))
 	r.transport = wire.New(wire.Options{
 		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
@@ -204,6 +208,9 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		}
 		r.k.dropAside()
 		r.audit.compare(view, r)
+		if err := r.audit.remember(); err != nil {
+			r.k.log.Warn("cannot save which replicas differ", "error", err)
+		}
 		r.checkpoint(view.CatchingUp(r.k.shard))
 		steward.work(view)
 	}
