@@ -274,6 +274,17 @@ func TestCheckIsNeverCutShort(t *testing.T) {
 	}
 }
 
+func TestCheckLeavesANodeThatStaysSilent(t *testing.T) {
+	t.Parallel()
+	f, c, _ := start(t)
+	f.inject(func(r request) bool { return r.node == 0 && r.hang() || r.name == "Check" && r.refuse(api.NotFound) })
+	_, err := c.Raw().Check(within(t, time.Minute), &api.CheckRequest{})
+	wantError(t, err, api.NotFound)
+	if n := f.count("Check"); n != 2 {
+		t.Fatalf("the check was sent %d times", n)
+	}
+}
+
 func TestAbandonedGrantLeavesNoHold(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *client.Host) error{
 		"Pin": func(ctx context.Context, h *client.Host) error { _, err := h.Pin(ctx, snapshot); return err },

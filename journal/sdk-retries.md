@@ -23,7 +23,9 @@ One goroutine looks at the list of tries every 50 ms, so a call has no timer. Wh
 2. its shard has a new leader, and it is 500 ms old; or
 3. it is 4 s old. This is for a request that the network swallowed. The next try gets 8 s, and so on.
 
-Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed leader after about 0.55 s. `Check` and `DryRunMark` are exempt from all three rules.
+Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed leader after about 0.55 s. `Check`, `DryRunMark` and the other long calls are exempt from all three rules.
+
+At first they were exempt from everything, and that was a hang. At 52f2800, `fsck` of 3 million rows took 12 s. With a leader frozen in mid-check it had not ended after 60 s, though the shard had a new leader. A frozen node's kernel answers TCP's keep-alives, so it never would have. Now a long call leaves a node that has been silent for 10 s while others answer, and begins again. A change of leader alone does not end it, since the old leader still has the rows and may be nearly done.
 
 Rule 2 has since lost its 500 ms ([failover.md](failover.md)).
 

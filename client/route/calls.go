@@ -17,7 +17,7 @@ var (
 type target struct {
 	shard int // negative if any node is as good as another
 	lane  lane
-	long  bool // it may run for minutes, so the watch leaves it alone
+	long  bool // it may run for minutes, so the watch ends it only if its node is gone
 }
 
 var (

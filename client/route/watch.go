@@ -21,6 +21,8 @@ const (
 	// A node is frozen when it has said nothing for this long since a probe,
 	// while another node has.
 	frozenAfter = 600 * time.Millisecond
+	// A long call would lose minutes of work, so its node may be silent for this long.
+	goneAfter = 10 * time.Second
 	// With no evidence, an attempt gets this long. The next gets twice as long.
 	firstPatience = 4 * time.Second
 
@@ -74,12 +76,13 @@ func (r *Router) inspect(now time.Time) (stalled *node) {
 		if age < probeAfter {
 			break
 		}
-		if a.long {
-			continue
-		}
 		stalled = n
 		r.probe(n, now)
 		switch {
+		case a.long:
+			if n.down && age > goneAfter && heard.Sub(n.heard) > goneAfter {
+				a.cancel(errFrozen)
+			}
 		// The others must have answered late in the silence. If this process
 		// was the one that stood still, they have not.
 		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > frozenAfter:
