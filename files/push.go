@@ -144,7 +144,7 @@ func extentsOf(file *os.File, size int64, diff bool) (extents []layer.Extent, er
 		if err != nil {
 			return nil, err
 		}
-		from, to := roundDown(start), min(size, roundUp(end))
+		from, to := layer.RoundDown(start), min(size, layer.RoundUp(end))
 		if start == size {
 			from = size
 		}
@@ -172,6 +172,3 @@ func nextData(file *os.File, at, size int64) (start, end int64, err error) {
 	}
 	return min(start, size), min(end, size), err
 }
-
-func roundDown(offset int64) int64 { return offset &^ (layer.BlockSize - 1) }
-func roundUp(offset int64) int64   { return roundDown(offset + layer.BlockSize - 1) }

@@ -86,8 +86,8 @@ func decidedAbove(m *layer.Image, kept int) (extents []layer.Extent) {
 	for p := range m.Pieces(0, m.Size) {
 		if p.Layer >= kept {
 			// Where the file was once cut within a block, the block has two sources.
-			add(roundDown(p.Offset), roundUp(p.Offset), false)
-			add(roundUp(p.Offset), roundUp(p.Offset+p.Length), p.Chunk == nil)
+			add(layer.RoundDown(p.Offset), layer.RoundUp(p.Offset), false)
+			add(layer.RoundUp(p.Offset), layer.RoundUp(p.Offset+p.Length), p.Chunk == nil)
 		}
 	}
 	return extents

@@ -148,7 +148,7 @@ const shareSize = 4 << 20
 func shares(extents []Extent) (all [][]extent) {
 	var room int64
 	for _, e := range extents {
-		for from, to := e.Offset, roundUp(e.Offset+e.Length); from < to; {
+		for from, to := e.Offset, RoundUp(e.Offset+e.Length); from < to; {
 			if room == 0 {
 				all, room = append(all, nil), shareSize
 			}

@@ -80,8 +80,11 @@ func CheckName(name string) error {
 	return nil
 }
 
-// roundUp returns the first block boundary at or after offset.
-func roundUp(offset int64) int64 { return (offset + BlockSize - 1) &^ (BlockSize - 1) }
+// RoundDown returns the last block boundary at or before offset.
+func RoundDown(offset int64) int64 { return offset &^ (BlockSize - 1) }
+
+// RoundUp returns the first block boundary at or after offset.
+func RoundUp(offset int64) int64 { return RoundDown(offset + BlockSize - 1) }
 
 // cores bounds the memory that goes with each busy core.
 func cores() int { return min(runtime.GOMAXPROCS(0), 32) }

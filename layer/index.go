@@ -134,8 +134,8 @@ func (p *parser) version(layer int) *version {
 	var end, data int64
 	count := p.number("count of extents", 0, int64(len(p.rest)/2))
 	for v.extents = slices.Grow(v.extents, int(count)); count > 0 && p.err == nil; count-- {
-		start := end + BlockSize*p.number("extent", 0, (roundUp(v.size)-end)/BlockSize)
-		length := p.number("extent", 2, 2*(roundUp(v.size)-start)/BlockSize+1)
+		start := end + BlockSize*p.number("extent", 0, (RoundUp(v.size)-end)/BlockSize)
+		length := p.number("extent", 2, 2*(RoundUp(v.size)-start)/BlockSize+1)
 		end = start + length>>1*BlockSize
 		e := extent{start, end, zeros}
 		if length&1 == 0 {

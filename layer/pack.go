@@ -68,7 +68,7 @@ func (p *packer) addZeros(from, to int64) {
 	default:
 		for piece := range p.in.Base.Pieces(from, to-from) {
 			if piece.Chunk != nil {
-				p.extents = appendExtent(p.extents, extent{piece.Offset, roundUp(piece.Offset + piece.Length), zeros})
+				p.extents = appendExtent(p.extents, extent{piece.Offset, RoundUp(piece.Offset + piece.Length), zeros})
 			}
 		}
 	}
