@@ -142,6 +142,33 @@ func TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader(t *testing.T) {
 	}
 }
 
+// Every replica's log says who was added last. But a later leader cannot know
+// whether that one has been let in before.
+func TestOnlyTheLeaderThatAddedAReplicaWelcomesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	adder, joiner := c.write(0, "k", "v"), c.addNode()
+	joiner.start()
+	c.eventually(func() error {
+		shards, err := adder.engine.Load().SetDuty(t.Context(), c.others(adder)[0].url, cluster.Draining)
+		if len(shards) > 0 || !joiner.hosted(0).Ready {
+			return errors.Join(errors.New("the replica has not moved"), err)
+		}
+		return nil
+	})
+	adder.stop()
+	id := joiner.hosted(0).ID
+	c.eventually(func() error {
+		v, err := c.write(0, "k", "v").engine.Load().running(0).vouch(id, 0)
+		if v.Welcome {
+			t.Fatalf("the leader of term %d welcomes replica %d, which another has added", v.Term, id)
+		}
+		return err
+	})
+}
+
 func TestTheLogIsKeptUntilARebuiltReplicaHasCaughtUp(t *testing.T) {
 	var r retention
 	sent := time.Now()
