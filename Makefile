@@ -33,7 +33,7 @@ test: system-packages lint model ## Run the linters, the models, 12,000 simulate
 	go test ./internal/sim -run 'LinkRaces|ForcedStarts'
 	go test -race -count=1 -timeout 30m $$(go list ./... | grep -Ev '/(torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
-	go test -count=1 -run 'Test(Audit|MainJob|Trespass|EveryRule)' ./test/audit
+	go test -count=1 -run 'Test(Audit|MainJob|Trespass|StuckKeys|EveryRule)' ./test/audit
 	go test -C peers -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
