@@ -64,6 +64,9 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 			}
 			stale, missed = t, missed || firstMiss
 		case again:
+			if ctx.Err() == context.Canceled { // the store is not to blame
+				return fmt.Errorf("%w: the transfer was stopped (%w)", api.Unavailable, ctx.Err())
+			}
 			stale = nil
 			if ended := pause.Wait(ctx); ended != nil {
 				return fmt.Errorf("%w: gave up on the store (%w); the last try said: %v", api.Unavailable, ended, err.error)

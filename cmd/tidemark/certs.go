@@ -29,7 +29,13 @@ No node needs it, so keep it off them. docs/security.md has the whole procedure.
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", "certs", "the authority's `directory`")
-	cmd.RunE = func(*cobra.Command, []string) error { return certs.Init(*dir) }
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := certs.Init(*dir); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Made an authority in %s. It is a secret. Next, see `tidemark certs issue --help`.\n", *dir)
+		return nil
+	}
 	return cmd
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -31,7 +32,7 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 			}
 			holds++
 		}
-		plan := fmt.Sprintf("This fences %s for good and ends its %d holds. If it still runs VMs, their layers can be deleted under them.", args[0], holds)
+		plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", args[0], english.Plural(holds, "hold", ""))
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
 			if err := r.Fence(ctx, args[0], reason); err != nil {
 				return err

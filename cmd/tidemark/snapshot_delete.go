@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -90,7 +91,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {
-	line := fmt.Sprintf("%s in %s: %d layers, %s, from %s %s", s.Id, s.Namespace, s.Depth, byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
+	line := fmt.Sprintf("%s in %s: %s, %s, from %s %s", s.Id, s.Namespace, english.Plural(int(s.Depth), "layer", ""), byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
 	if line = strings.TrimSpace(line); len(names) > 0 {
 		line += ", called " + strings.Join(names, " and ")
 	}

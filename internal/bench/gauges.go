@@ -25,11 +25,7 @@ type gauges struct {
 func (r *run) gauges() gauges {
 	g := gauges{at: time.Now()}
 	g.workers, _ = usage(r.fleet.pids)
-	if system, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ := system.Stat()
-		cpu := stat.CPUTotal
-		g.machine = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-	}
+	g.machine = busy()
 	if r.own != nil {
 		g.nodes, g.peakMemory = usage(pids(r.own.Nodes()))
 		g.stores, _ = usage(pids(r.own.Stores()))
@@ -39,6 +35,22 @@ func (r *run) gauges() gauges {
 	}
 	g.census = r.census(r.fleet.ctx)
 	return g
+}
+
+// busy returns anyone's seconds of CPU on the cores that this process may use.
+func busy() (seconds float64) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	self, _ := system.Self()
+	status, _ := self.NewStatus()
+	stat, _ := system.Stat()
+	for _, core := range status.CpusAllowedList {
+		cpu := stat.CPU[int64(core)]
+		seconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	}
+	return seconds
 }
 
 func pids(processes []*local.Process) (list []int) {

@@ -54,7 +54,7 @@ func (r Refusal) Error() string {
 	case HolderFenced:
 		return "this holder was fenced; register the host again with a new boot_id"
 	case UnknownHolder:
-		return "this repository never issued that holder; call RegisterHost"
+		return "this repository does not know that holder; it was never issued, or was lost in a restore or a forced start; call RegisterHost"
 	case UnknownLayer:
 		return "no such layer; it never existed here, or was deleted long ago"
 	case UnknownSnapshot:

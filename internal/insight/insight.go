@@ -5,12 +5,14 @@ package insight
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidemark/tidemark/api"
@@ -58,7 +60,7 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 		wg.Go(func() {
 			var err error
 			if shard.Collector, err = o.Cluster.GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(id)}); err != nil {
-				shard.Error = err.Error()
+				shard.Error = inWords(err)
 			}
 		})
 	}
@@ -76,9 +78,20 @@ func (o *Observer) node(ctx context.Context, url string) *api.NodeStatus {
 	}
 	node, err := o.Ask(ctx, url)
 	if err != nil {
-		return &api.NodeStatus{Url: url, Error: err.Error()}
+		return &api.NodeStatus{Url: url, Error: inWords(err)}
 	}
 	return node
+}
+
+// inWords leaves out what is meant for a program: Connect's code, and the advice to retry.
+func inWords(err error) string {
+	if api.IsElsewhere(err) {
+		return "it has no leader in reach"
+	}
+	if ce, ok := errors.AsType[*connect.Error](err); ok {
+		return cmp.Or(ce.Message(), err.Error())
+	}
+	return err.Error()
 }
 
 // Suspects weighs what the silent holders keep.
@@ -118,7 +131,7 @@ func (o *Observer) weigh(ctx context.Context, shards uint32, numbers []uint32) [
 		wg.Go(func() {
 			var err error
 			if parts[shard], err = o.Cluster.WeighHolders(ctx, &api.WeighHoldersRequest{Shard: shard, Numbers: numbers}); err != nil {
-				parts[shard] = &api.ListSuspectsResponse{Incomplete: err.Error()}
+				parts[shard] = &api.ListSuspectsResponse{Incomplete: inWords(err)}
 			}
 		})
 	}

@@ -31,6 +31,9 @@ func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
 	hosted := view.Nodes[self].Hosted
 	for _, shard := range slices.Sorted(maps.Keys(hosted)) {
 		r := hosted[shard]
+		if leader, _ := view.Leader(shard); leader == "" && r.State == cluster.Running && !r.Ready {
+			r.Why = "its shard has no leader; if that lasts, see `tidemark force-start --help`"
+		}
 		furthest := r.Commit
 		for _, node := range view.Nodes {
 			if node.Live {

@@ -21,7 +21,7 @@ function showNodes(nodes = []) {
   const late = (n) => (n.replicas ?? []).filter((r) => !r.ready);
   byID("nodes").replaceChildren(table(["Node", "Zone", "State", "Replicas", "Lag"], nodes.map((n) => [
     Object.assign(address(n.url), { title: n.version ?? "" }), n.zone ?? "",
-    n.error ? tag("bad", "no answer") : n.duty ? tag("warn", n.duty) : late(n).length ? tag("warn", "catching up") : tag("good", "ready"),
+    n.error ? tag("bad", "no answer") : n.duty ? tag("warn", n.duty) : late(n).length ? tag("warn", "not ready") : tag("good", "ready"),
     n.replicas?.length ?? "", n.replicas ? count(Math.max(...n.replicas.map((r) => number(r.lag)))) : "",
   ])));
   return nodes.flatMap((n) => (
