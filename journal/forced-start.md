@@ -63,6 +63,23 @@ Both were written from a description of the design, while I wrote the code, by p
 
 The model also showed that two of my rules were not needed, and they went.
 
+## How long it takes
+
+One run, at 55fadf6: five nodes and the store on 8 cores of a busy machine, with all data in memory. Four shards had a million layers
+each, 25,000 to 40,000 of them with objects. `tidemark bench` made 4,000 references a second, and a probe sent each shard 40 pins and 20 adds
+a second, in an open loop. Two nodes were killed, which stalled shard 2 alone. Its leader survived, and nothing was dropped. `fsck` ran from the moment `force-start` returned.
+
+**Shard 2 granted 8.7 s after `force-start` was run.** The other three refused no pin.
+
+| Pins on the other three shards | p50, ms | p99, ms |
+|---|--:|--:|
+| Before the kill | 2.9 to 3.7 | 6 to 9 |
+| While shard 2 settled | 3.7 to 5.2 | 13 to 32 |
+| The next 6 s, with `fsck` and the clients' retries | 4.7 to 7.6 | 11 to 36 |
+
+But 52 of their 516 adds under a popular parent were refused meanwhile, because they had been forwarded to shard 2.
+Filler has no object to list, so a million real layers will take longer. A catalog with many links, names or fences was not measured.
+
 ## What is left
 
 - A DELETE that an old replica sent can land after the walk. That raises the alarm, as any lost object does.
