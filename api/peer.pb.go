@@ -799,10 +799,11 @@ type SettleShardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unsettled     bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
-	Stamp         uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`   // new after each change
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
+	Forced        bool                   `protobuf:"varint,7,opt,name=forced,proto3" json:"forced,omitempty"`                     // and not restored, so it settles by itself
+	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,13 +852,6 @@ func (x *SettleShardResponse) GetShards() uint32 {
 	return 0
 }
 
-func (x *SettleShardResponse) GetStamp() uint64 {
-	if x != nil {
-		return x.Stamp
-	}
-	return 0
-}
-
 func (x *SettleShardResponse) GetDropped() *Dropped {
 	if x != nil {
 		return x.Dropped
@@ -877,6 +871,20 @@ func (x *SettleShardResponse) GetUnderWay() bool {
 		return x.UnderWay
 	}
 	return false
+}
+
+func (x *SettleShardResponse) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
+func (x *SettleShardResponse) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // A link's pin.
@@ -1879,14 +1887,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04mend\x18\x03 \x01(\bR\x04mend\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xc2\x01\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xe0\x01\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\x12.\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
 	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
-	"\tunder_way\x18\x06 \x01(\bR\bunderWay\"d\n" +
+	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x16\n" +
+	"\x06forced\x18\a \x01(\bR\x06forced\x12\x14\n" +
+	"\x05stamp\x18\b \x01(\x04R\x05stampJ\x04\b\x03\x10\x04\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +

@@ -63,6 +63,10 @@ Both were written from a description of the design, while I wrote the code, by p
 
 The model also showed that two of my rules were not needed, and they went.
 
+A reviewer then looked where neither can, and found two ways to lose data with **mixed versions**. An older node's empty answer counted as a pass,
+and a shard that was forced under the old rules and then upgraded was never settled. Both now have tests. In a real run, healthy shards also went on
+forwarding children to the one that was settling, so a tenth of their adds under a popular parent were refused. It now reports itself as full.
+
 ## How long it takes
 
 One run, at 55fadf6: five nodes and the store on 8 cores of a busy machine, with all data in memory. Four shards had a million layers

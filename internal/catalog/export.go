@@ -50,6 +50,7 @@ func ImportState(batch *engine.Batch, stored []byte, generation int) error {
 	// Holder numbers that were issued after the backup will be issued again. A
 	// new secret keeps two hosts from sharing an ID, and a fence.
 	s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
+	s.version = settlingFormat
 	s.Recovery = Recovery{generation: generation, phase: unwalked, before: s.nextSerial}
 	s.Paused, s.Mark.After, s.Reconcile.After = restoredPause, 0, 0
 	s.Save(batch)

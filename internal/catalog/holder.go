@@ -30,8 +30,10 @@ func (tx *Tx) Join(secret string, shards int, horizon int64) {
 	tx.LearnShards(shards)
 }
 
-func (tx *Tx) holderID(home ids.Shard, number uint32) ids.Holder {
-	return ids.SignHolder([]byte(tx.State.Secret), home, number)
+// HolderID returns the ID that a number would be issued under now. The home is
+// part of the ID, so it stays when shards are added.
+func (tx *Tx) HolderID(number uint32) ids.Holder {
+	return ids.SignHolder([]byte(tx.State.Secret), ids.Shard(number%uint32(tx.State.Shards)), number)
 }
 
 // Issued reports whether this repository issued a holder's ID.
@@ -50,9 +52,7 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
 	}
 	tx.State.lastHolder++
-	number := tx.State.lastHolder
-	// The home is part of the ID, so it stays when shards are added.
-	id := tx.holderID(ids.Shard(number%uint32(tx.State.Shards)), number)
+	id := tx.HolderID(tx.State.lastHolder)
 	tx.putHolder(Holder{ID: id, Host: host, BootID: bootID})
 	return id, nil
 }

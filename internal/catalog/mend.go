@@ -186,7 +186,7 @@ func (tx *Tx) Unname(gone ids.Snapshot) []Name {
 // RecallFence takes a fence that another shard has (I9).
 func (tx *Tx) RecallFence(holder uint32) {
 	if tx.shard == 0 {
-		tx.fence(ids.Holder{Number: holder}, "another shard had this fence, and shard 0 had lost it")
+		tx.fence(tx.HolderID(holder), "another shard had this fence, and shard 0 had lost it")
 	}
 	tx.Refuse(holder)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"hash/crc32"
+	"math"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -72,6 +73,9 @@ func (tx *Tx) fresh(l heardLoad) bool { return tx.env.Uptime-l.at < loadLife }
 
 // OwnLoad returns this shard's load.
 func (tx *Tx) OwnLoad() ShardLoad {
+	if tx.State.Recovery.Unsettled() { // so that nothing is forwarded to it
+		return ShardLoad{tx.shard, math.MaxInt64 / bigger, math.MaxFloat32}
+	}
 	return ShardLoad{tx.shard, tx.State.Counts.Layers, tx.env.Backlog}
 }
 

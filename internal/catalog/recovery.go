@@ -83,14 +83,22 @@ func (r Recovery) Err() error {
 	return ErrUnsettled
 }
 
+// WhyPaused is Paused for an operator, who must also know if grants have stopped.
+func (s *State) WhyPaused() string {
+	if s.Recovery.Unsettled() {
+		return "it is not settled, and grants nothing; " + s.Paused
+	}
+	return s.Paused
+}
+
 // EnterEra unsettles the shard, once for each forced start. The engine's count
 // of them outlives any crash, so whichever arbiter first commits does it.
 func (tx *Tx) EnterEra(era uint64) {
 	k, s := in(tableEra).serial(era), tx.State
-	if era == 0 || tx.has(k) {
+	if entered, _ := tx.raw(k); era == 0 || len(entered) > 0 { // format 4 left it empty until the resume
 		return
 	}
-	tx.mark(k)
+	tx.put(k, &pointer{era})
 	tx.unsettle(unwalked, forcedPause)
 	s.Recovery.before, s.Reconcile.After = s.nextSerial, 0
 	if tx.shard == 0 {
@@ -104,10 +112,7 @@ func (tx *Tx) EnterEra(era uint64) {
 
 func (tx *Tx) unsettle(p phase, pause string) {
 	s, r := tx.State, &tx.State.Recovery
-	if !r.UnderWay() {
-		*r = Recovery{Forced: true, generation: r.generation}
-	}
-	r.phase = p
+	r.Forced, r.phase = r.Forced || !r.UnderWay(), p
 	tx.restamp()
 	// Whoever ends an earlier pause must learn of this too.
 	if s.Paused != "" {
@@ -116,7 +121,7 @@ func (tx *Tx) unsettle(p phase, pause string) {
 	s.Paused = pause
 }
 
-func (tx *Tx) restamp() { tx.State.Recovery.Stamp = tx.newSerial() }
+func (tx *Tx) restamp() { tx.State.Recovery.Stamp, tx.State.version = tx.newSerial(), settlingFormat }
 
 // Walked notes that ReportLost has been told of every missing object.
 func (tx *Tx) Walked() {
@@ -142,7 +147,7 @@ func (tx *Tx) EndRecovery(restoreAccepted bool) error {
 	} else if r.phase == settled && !r.Forced && !restoreAccepted {
 		return ErrRestored
 	}
-	r.phase = 0
+	*r = Recovery{Stamp: r.Stamp, generation: r.generation}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -8,8 +9,9 @@ import (
 )
 
 // formatVersion changes whenever an older binary would misread the rows.
-// This one reads every format from oldestFormat on.
-const formatVersion, oldestFormat = 4, 3
+// This one reads every format from oldestFormat on. Only a shard that takes part
+// in settling needs settlingFormat, so the others can still go back a version.
+const oldestFormat, formatVersion, settlingFormat = 3, 4, 5
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -85,7 +87,10 @@ func Load(rows engine.Reader, now int64) (State, error) {
 	if v.err != nil {
 		return State{}, v.err
 	}
-	s.version = formatVersion
+	if s.Recovery.Unsettled() && s.version < settlingFormat {
+		return State{}, errors.New("an older version began to restore this catalog; let it finish with tidemark fsck, or restore again")
+	}
+	s.version = max(s.version, formatVersion)
 
 	// The counter alone keeps serials unique. Starting above the clock too
 	// keeps object keys unique even after an operator accepts a loss of
@@ -108,8 +113,8 @@ func (v *View) State() (s State) {
 	if !found {
 		return s
 	}
-	if ok := decode(data, &s); s.version < oldestFormat || s.version > formatVersion {
-		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, formatVersion))
+	if ok := decode(data, &s); s.version < oldestFormat || s.version > settlingFormat {
+		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, settlingFormat))
 	} else if !ok {
 		v.damaged(in(tableState))
 	}

@@ -89,7 +89,7 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.GetCollectorResponse, error) {
 		s, n := tx.State, tx.State.Counts
 		status := &api.GetCollectorResponse{
-			Paused: s.Paused, HorizonUnixMs: s.Horizon,
+			Paused: s.WhyPaused(), HorizonUnixMs: s.Horizon,
 			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,

@@ -15,12 +15,32 @@ import (
 
 const idleRest = time.Second
 
-// Chores returns the work that follows a forced start, and does nothing before one.
+// Chores returns the work that makes a forced start safe.
 func (s *Shard) Chores() []chore.Chore {
-	return []chore.Chore{
+	chores := []chore.Chore{
 		{Name: "settle", Step: (&settler{Shard: s}).step},
 		{Name: "look for forgotten holds", Step: (&gleaner{Shard: s}).step},
 	}
+	if s.ID == 0 {
+		chores = append(chores, chore.Chore{Name: "claim holder numbers", Step: s.claimHolders})
+	}
+	return chores
+}
+
+// claimHolders gets shard 0 another block of holder numbers when it needs one.
+func (s *Shard) claimHolders(ctx context.Context) (time.Duration, error) {
+	const rest = 200 * time.Millisecond
+	view := s.Arbiter.Committed()
+	state := view.State()
+	lowest, due := state.NextBlock()
+	if !due {
+		return rest, view.Err()
+	}
+	block, err := s.Store.ClaimHolders(ctx, lowest)
+	if err != nil {
+		return 0, err
+	}
+	return rest, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.TakeBlock(block) })
 }
 
 // settler runs rounds for as long as a forced start has its own shard unsettled.

@@ -150,7 +150,7 @@ func (p *pair) resume() {
 }
 
 func (p *pair) register(host string) string {
-	p.run(p.shards[0].Chores(1), "claim")
+	p.run(p.settlers[0].Chores(), "claim")
 	return must(p.shards[0].RegisterHost(p.t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
 }
 
@@ -207,7 +207,7 @@ func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
 	_, replaying := p.shards[0].AddLayers(t.Context(), old)
 	_, adding := p.shards[0].AddLayers(t.Context(), p.request(""))
 	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true})
-	_, unwalked := All(t.Context(), p)
+	_, unwalked := (&rounds{peers: p}).step(t.Context())
 	if replaying == nil || adding == nil || resuming == nil || unwalked == nil {
 		t.Fatalf("replaying: %v; adding: %v; resuming: %v; settling before the walk: %v", replaying, adding, resuming, unwalked)
 	}
@@ -369,5 +369,49 @@ func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
 	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(id, "")) })
 	if id.Number != must(ids.ParseHolder(p.holder)).Number {
 		t.Errorf("the first holder listed is %v", listed)
+	}
+}
+
+// An oldLeader answers for shard 1 as a node does that knows no passes.
+type oldLeader struct{ *pair }
+
+func (o oldLeader) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
+	if req.Shard == 1 {
+		return &api.SettleShardResponse{Shards: 2}, nil
+	}
+	return o.pair.SettleShard(ctx, req)
+}
+
+func TestAnOlderNodesAnswerIsNoPass(t *testing.T) {
+	p := newPair(t)
+	p.remember(0)()
+	p.do(0, (*catalog.Tx).Walked)
+	r := rounds{peers: oldLeader{p}}
+	for range 100 {
+		_, _ = r.step(t.Context())
+	}
+	if !p.state(0).Recovery.Unsettled() {
+		t.Error("it settled without shard 1")
+	}
+}
+
+func TestAnUpgradeBetweenForceAndResumeSettles(t *testing.T) {
+	p := newPair(t)
+	var batch engine.Batch
+	batch.Add(engine.Put, []byte("E\x00\x00\x00\x00\x00\x00\x00\x01"), nil) // how format 4 entered era 1
+	must(0, p.rows[0].Commit(engine.Guard{Epoch: must(p.rows[0].Begin(t.Context()))}, &batch)())
+	if p.start(0, p.rows[0], 1); !p.state(0).Recovery.Unsettled() {
+		t.Error("it is not to be settled")
+	}
+}
+
+func TestNothingIsForwardedToAnUnsettledShard(t *testing.T) {
+	p := newPair(t)
+	p.remember(1)()
+	var load catalog.ShardLoad
+	p.do(1, func(tx *catalog.Tx) { load = tx.OwnLoad() })
+	p.do(0, func(tx *catalog.Tx) { tx.LearnShards(2); tx.HearLoad(load) })
+	for range 20 {
+		must(p.shards[0].AddLayers(t.Context(), p.request("")))
 	}
 }

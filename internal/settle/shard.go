@@ -19,6 +19,7 @@ import (
 // Store is the part of store.Layers that settling uses. It cannot delete.
 type Store interface {
 	Founded(ctx context.Context, shard ids.Shard) (bool, error)
+	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
 }
 
 // A Shard does one shard's share of settling, for one epoch.
@@ -54,7 +55,8 @@ func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_
 		}
 		r := tx.State.Recovery
 		return &api.SettleShardResponse{
-			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(), Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Next: next,
+			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(), Forced: r.Forced,
+			Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Next: next,
 			Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
 		}, nil
 	})
@@ -170,7 +172,7 @@ func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.Remind
 			}
 		}
 		for _, holder := range req.Holders {
-			tx.RecallHolder(ids.Holder{Number: holder})
+			tx.RecallHolder(tx.HolderID(holder))
 		}
 		for _, holder := range req.Fenced {
 			tx.RecallFence(holder)

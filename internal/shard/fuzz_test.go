@@ -25,10 +25,9 @@ func (fullStore) PresignParts(context.Context, catalog.Layer, [][32]byte) (store
 	return store.Multipart{}, nil
 }
 
-func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error)              { return store.Transfer{}, nil }
-func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error)              { return store.Transfer{}, nil }
-func (fullStore) ClaimHolders(_ context.Context, lowest uint32) (uint32, error) { return lowest, nil }
-func (fullStore) RecordFounded(context.Context, ids.Shard) error                { return nil }
+func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (fullStore) RecordFounded(context.Context, ids.Shard) error   { return nil }
 
 func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}

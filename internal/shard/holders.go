@@ -23,22 +23,6 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
-// claimHolders gets shard 0 another block of holder numbers when it needs one.
-func (s *Shard) claimHolders(ctx context.Context) (time.Duration, error) {
-	const rest = 200 * time.Millisecond
-	view := s.Arbiter.Committed()
-	state := view.State()
-	lowest, due := state.NextBlock()
-	if !due {
-		return rest, view.Err()
-	}
-	block, err := s.Store.ClaimHolders(ctx, lowest)
-	if err != nil {
-		return 0, err
-	}
-	return rest, s.do(ctx, func(tx *catalog.Tx) { tx.TakeBlock(block) })
-}
-
 // ListHolders lists the lives of a host, or of all hosts. It runs on shard 0.
 // A page is too many reads for a decision, so it is read after the commit.
 func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
@@ -134,10 +118,7 @@ func (s *Shard) Chores(batch int) []chore.Chore {
 	if s.ID != 0 {
 		return []chore.Chore{drain, compare}
 	}
-	return []chore.Chore{
-		drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets},
-		{Name: "claim holder numbers", Step: s.claimHolders},
-	}
+	return []chore.Chore{drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets}}
 }
 
 func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {

@@ -22,7 +22,6 @@ type Store interface {
 	PresignGet(layer catalog.Layer) (store.Transfer, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
 	RecordFounded(ctx context.Context, shard ids.Shard) error
-	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the
