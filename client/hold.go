@@ -37,7 +37,10 @@ func (h *held) Head() string { return h.hold.Layer }
 // carries on in the background, so there is no need to call it again.
 func (h *held) Release(ctx context.Context) error {
 	h.released.Store(true)
-	return h.c.release(ctx, h.note, h.hold.Id)
+	if err := h.c.release(ctx, h.note, h.hold.Id); err != nil {
+		return fmt.Errorf("releasing hold %s: %w", h.hold.Id, err)
+	}
+	return nil
 }
 
 // HandOver takes the hold out of its journal for good, so that Recover leaves it
