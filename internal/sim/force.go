@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -14,11 +15,15 @@ import (
 func (w *world) forced() {
 	w.mix.favourLosses(w)
 	w.historian, w.freshLoads = newHistorian(w), true
-	w.found()
 	if w.chance(0.6) {
-		w.setTrap()
+		w.baitTrap()
 	}
-	w.spell(w.trap.left == 0 || w.chance(0.6))
+	w.found()
+	for range w.trap.left {
+		lure := w.trap.lure
+		w.client(w.upTo(w.mix.Span/4), func() { lure(w) })
+	}
+	w.spell(w.trap.left == 0 || w.chance(0.3))
 	if w.mix.Joins = false; w.chance(0.7) {
 		w.lull()
 	}
@@ -73,21 +78,38 @@ func (w *world) disaster() {
 		if w.template != nil && w.chance(0.2) {
 			c = w.shards[w.template.id.Shard]
 		}
-		if w.force(c); w.chance(0.6) {
+		if w.force(c, anyTable(w)); w.chance(0.6) {
 			w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
 		}
 	}
 }
 
-// force turns a shard's nodes off, and starts it from a log of any age and branch.
-func (w *world) force(c *cluster) {
+// anyTable picks the kind of change that a forced start undoes. Every commit
+// with a change to the state writes 'm'.
+func anyTable(w *world) byte { return oneOf(w, []byte("\x00mmmEHNfiksl")...) }
+
+// earlierLog returns a log that ends shortly before a recent write to a table, on
+// any branch. If there was no such write, the log is of any age, and often very old.
+func (w *world) earlierLog(logs []log, table byte) version {
+	skip := w.rand.IntN(oneOf(w, 1, 1, 3, 10))
+	for i, l := range slices.Backward(logs) {
+		if slices.ContainsFunc(l.keys, func(k string) bool { return k[0] == table }) {
+			if skip--; skip < 0 {
+				return logs[max(i-1-w.rand.IntN(oneOf(w, 1, 1, 10)), 0)].version
+			}
+		}
+	}
+	return logs[w.rand.IntN(min(len(logs), oneOf(w, 8, len(logs))))].version
+}
+
+// force turns a shard's nodes off, and starts it from an earlier log.
+func (w *world) force(c *cluster, table byte) {
 	const serialsPerMilli = 4096
 	logs, lost := w.historian.logs[c.id], c.ledger.version
 	if len(logs) == 0 {
 		return // it has never been ready
 	}
-	back := w.rand.IntN(min(len(logs), oneOf(w, 3, 10, 30, len(logs))))
-	log := logs[len(logs)-1-back]
+	log := w.earlierLog(logs, table)
 	w.logf("shard %d is forced from commit %d back to commit %d", c.id, lost.index, log.index)
 	w.reachIf(log.era != lost.era, otherBranch)
 

@@ -14,7 +14,7 @@ import (
 // the oracle, it reads every commit as it lands, and remembers the lost ones.
 type historian struct {
 	w    *world
-	logs [maxShards][]version // every commit of every branch, since the shard was ready
+	logs [maxShards][]log // every commit of every branch, since the shard was ready
 
 	parents      map[ids.Layer]ids.Layer
 	claims       []*claim
@@ -30,6 +30,12 @@ type historian struct {
 	settledAt moment
 	shaken    map[ids.Layer]bool // a forced start has changed its state, since all were last settled
 	fences    []uint32           // that some shard still had after the last forced start
+}
+
+// A log ends with a commit that wrote some keys.
+type log struct {
+	version
+	keys []string
 }
 
 // A claim is a snapshot or a host's hold, as the logs have it.
@@ -111,7 +117,7 @@ func (h *historian) committed(c *cluster, keys []string) {
 	v, before := h.view(c.id), h.states[c.id]
 	h.states[c.id], h.restarts[c.id] = v.State(), false
 	if h.states[c.id].Ready && len(keys) > 0 {
-		h.logs[c.id] = append(h.logs[c.id], c.ledger.version)
+		h.logs[c.id] = append(h.logs[c.id], log{c.ledger.version, keys})
 	}
 	each := func(table byte, visit func(key []byte, serial uint64)) {
 		for _, k := range keys {

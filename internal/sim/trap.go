@@ -1,53 +1,104 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// baits are the calls between shards that a trap may wait for, with the actions
-// that bring them about.
-var baits = []struct{ call, action string }{
-	{"PinForLink", "fork"},
-	{"AddForwarded", "fork"},
-	{"ReleaseLink", "purge"},
-	{"FindLinks", "purge"},
-	{"StampSnapshot", "rename"},
-	{"ClearSnapshot", "rename"},
-	{"RefuseHolder", "fence"},
-	{"JoinShard", "fence"},
-	{"Remind of links", "fork"},
-	{"Remind of names", "rename"},
-	{"Finish", "fork"},
+// A bait is a call between shards that a trap may wait for.
+type bait struct {
+	call  string
+	table byte         // where the commits that matter to it write
+	lure  func(*world) // brings it about
+
+	// The chances that its answer is held up instead, and until all are settled.
+	answer, outlasts float64
+}
+
+var baits = []bait{
+	{"PinForLink", 'H', (*world).fork, 0.5, 0.7},
+	{"AddForwarded", 't', (*world).fork, 0.5, 0.7},
+	{"ReleaseLink", 'k', (*world).abandonLinks, 0.1, 0.9},
+	{"FindLinks", 'E', (*world).forkAndLose, 0.8, 0.7},
+	{"StampSnapshot", 's', (*world).nameAndDrop, 0.9, 0.9},
+	{"ClearSnapshot", 'N', (*world).nameAndDrop, 0.9, 0.9},
+	{"RefuseHolder", 'f', (*world).fenceOne, 0.5, 0.5},
+	{"JoinShard", 'f', (*world).fenceOne, 0.8, 0.5},
+	{"Remind of links", 'E', (*world).forkAndLose, 0.8, 0.7},
+	{"Remind of names", 'E', (*world).forkAndLose, 0.8, 0.7},
+	{"Finish", 'H', (*world).forkAndLose, 0.1, 0.1},
 }
 
 // A trap holds up a call or its answer, and forces a start at one end or both.
 // Chance alone seldom has a message outlast both the loss and the settling.
 type trap struct {
-	call string
+	bait
 	left int
 }
 
-func (w *world) setTrap() {
-	bait := oneOf(w, baits...)
-	w.trap, w.mix.Weights[bait.action] = trap{bait.call, 1 + w.rand.IntN(2)}, 40
+// baitTrap sets a trap, and often keeps other trouble out of its way.
+func (w *world) baitTrap() {
+	w.trap, w.mix.Pace = trap{oneOf(w, baits...), 1 + w.rand.IntN(2)}, w.mix.Span/16
+	w.mix.Shards, w.mix.Joins = max(w.mix.Shards, 2), w.mix.Joins || w.trap.call == "JoinShard"
+	if w.chance(0.7) {
+		w.mix.Faults, w.mix.Actions = faults{Impatient: w.mix.Faults.Impatient}, 1+w.rand.IntN(8)
+	}
+}
+
+func (w *world) forkAround() {
+	for range 4 {
+		w.client(0, w.fork)
+	}
+	w.sleep(maxSlow / 2)
+}
+
+func (w *world) abandonLinks() {
+	w.forkAround()
+	for _, r := range w.oracle.refs {
+		if r.layer.id.Shard != w.template.id.Shard {
+			w.client(0, func() { w.try(w.end(r)) })
+		}
+	}
+}
+
+// forkAndLose takes the popular parent's shard far back, under links and a name.
+func (w *world) forkAndLose() {
+	w.forkAround()
+	if s := w.anySnapshot(); s != nil {
+		w.try(w.setName(w.newNaming(oneOf(w, names...), s)))
+	}
+	w.force(w.shards[w.template.id.Shard], 0)
+}
+
+func (w *world) nameAndDrop() {
+	w.forkAround()
+	// A start that is forced on shard 0 would end both sides of the call.
+	elsewhere := slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil || r.layer.id.Shard == 0 })
+	if s, name := lately(w, elsewhere), oneOf(w, names...); s != nil {
+		w.try(w.setName(w.newNaming(name, s)))
+		if w.trap.call == "ClearSnapshot" {
+			w.try(w.setName(w.newNaming(name, nil)))
+		}
+		w.try(w.end(s))
+	}
 }
 
 // trapped returns serve, unless the call springs the trap.
 func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*node) (R, error)) func(*node) (R, error) {
 	w := from.w
-	if w.trap.left == 0 || !strings.HasPrefix(what(), w.trap.call) || w.chance(0.4) {
+	if founding := w.template == nil; founding || w.trap.left == 0 || !strings.HasPrefix(what(), w.trap.call) || w.chance(0.2) {
 		return serve
 	}
 	w.trap.left--
-	sprung, holdsAnswer := false, w.chance(0.5)
+	sprung, holdsAnswer := false, w.chance(w.trap.answer)
 	return func(n *node) (none R, _ error) {
 		if sprung {
 			return serve(n)
 		}
 		if sprung = true; holdsAnswer {
-			defer w.spring(from.cluster, n.cluster)
+			defer w.spring(n.cluster, from.cluster)
 			return serve(n)
 		}
 		w.spring(from.cluster, n.cluster)
@@ -58,24 +109,27 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 	}
 }
 
-// spring takes a nil sender for fsck.
-func (w *world) spring(sender, receiver *cluster) {
-	if w.trap.call == "" {
+// spring most often has the author of the message forget why it was sent.
+// An end that is nil is fsck.
+func (w *world) spring(author, reader *cluster) {
+	bait := w.trap.bait
+	if bait.call == "" {
 		return // the faults have ended
 	}
-	w.logf("a trap holds up %s", w.trap.call)
+	w.logf("a trap holds up %s", bait.call)
 	w.reach(trapSprung)
 	w.busy++
 	w.sleep(w.upTo(oneOf(w, maxHop, 10*maxHop)))
-	for _, c := range oneOf(w, []*cluster{sender}, []*cluster{receiver}, []*cluster{sender, receiver}) {
+	for _, c := range oneOf(w, [][]*cluster{{author}, {author}, {author}, {reader}, {author, reader}}...) {
 		if c != nil {
-			w.force(c)
+			w.force(c, oneOf(w, bait.table, bait.table, bait.table, anyTable(w)))
 		}
 	}
-	if w.chance(0.75) {
+	if w.chance(bait.outlasts) {
 		w.awaitSettling()
+		w.forkAround()
 	}
 	w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
-	w.logf("the trap lets go of %s", w.trap.call)
+	w.logf("the trap lets go of %s", bait.call)
 	w.busy--
 }
