@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/settle"
 )
 
 // forced is the script of a schedule with forced starts. Clients work through
@@ -29,7 +27,6 @@ func (w *world) forced() {
 	}
 	w.spell(w.chance(0.4))
 	w.trap = trap{}
-	w.setClocks() // fsck cannot end while a link's new tokens are born expired
 	w.calm()
 	w.bucket.stuck = nil
 	w.mend()
@@ -140,11 +137,11 @@ func (w *world) operate() {
 	if s := w.oracle.lastNamed[oneOf(w, names...)]; s != nil {
 		w.client(0, func() { w.try(w.end(s)) })
 	}
-	if w.chance(0.5) {
-		w.pinAgain()
+	for range w.rand.IntN(4) {
+		w.client(w.upTo(w.mix.Span), w.retry)
 	}
 	if w.chance(0.5) {
-		w.client(w.upTo(maxSlow), w.fsck)
+		w.pinAgain()
 	}
 	if w.chance(0.6) {
 		for range 1 + w.rand.IntN(4) {
@@ -157,15 +154,6 @@ func (w *world) operate() {
 func (w *world) resumeAll() {
 	for _, c := range w.shards {
 		w.client(0, func() { w.try(w.resumeCollector(c.id)) })
-	}
-}
-
-// fsck runs rounds beside those of the shards.
-func (w *world) fsck() {
-	for range 4 {
-		if _, err := settle.All(context.Background(), peers{n: &node{w: w}}); err == nil {
-			return
-		}
 	}
 }
 

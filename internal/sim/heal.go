@@ -74,13 +74,14 @@ func (w *world) onEachShard(f func(ids.Shard) errand) {
 // calm ends the faults, and waits for all that they have delayed.
 func (w *world) calm() {
 	w.logf("the faults end")
-	w.faults, w.pace, w.freshLoads = faults{}, max(w.pace, maxSlow), false
+	w.faults, w.pace = faults{}, max(w.pace, maxSlow)
 	w.eventually(func() string {
 		if w.busy > 0 || w.now < w.lastDue {
 			return "no progress: a call has not returned"
 		}
 		return ""
 	})
+	w.freshLoads = false
 	w.setClocks()
 }
 

@@ -155,6 +155,7 @@ func (h *historian) committed(c *cluster, keys []string) {
 	if h.noteSettling(); h.settled && len(keys) > 0 {
 		h.checkNames()
 		h.checkFences()
+		h.checkLinks()
 	}
 	h.namesChanged()
 }

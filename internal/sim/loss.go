@@ -138,6 +138,28 @@ func (h *historian) namesChanged() {
 	}
 }
 
+// checkLinks requires a hold above each link of a promised chain (I10). Its lack
+// would otherwise show only if the parent lost all its other references.
+func (h *historian) checkLinks() {
+	type link struct {
+		from   ids.Shard
+		parent ids.Layer
+	}
+	held := map[link]bool{}
+	for _, c := range h.w.shards {
+		for _, hold := range h.view(c.id).LinkHolds(0, maxSteps) {
+			held[link{hold.Token.Shard(), hold.Parent}] = true
+		}
+	}
+	for _, c := range h.claims {
+		for i, parent := range c.chain[1:] {
+			if from := c.chain[i].Shard; c.promised && from != parent.Shard && !held[link{from, parent}] {
+				h.w.breach("link without a hold: %s needs %v, and shard %d does not hold that", c.name, parent, from)
+			}
+		}
+	}
+}
+
 // checkFences requires of every shard each fence that survived, or was acknowledged since.
 func (h *historian) checkFences() {
 	fences := slices.Clip(h.fences)

@@ -96,7 +96,7 @@ func (m *mix) favourClocks(w *world) {
 }
 
 // favourLosses gives a forced start something to lose: links, names and fences,
-// on several shards. The work is split between two spells.
+// on several shards. Its actions are those of one spell.
 func (m *mix) favourLosses(w *world) {
 	m.Shards, m.Template, m.Actions = oneOf(w, 1, 2, 2, 2, 3, 3), true, 8+w.rand.IntN(25)
 	m.Span = oneOf[time.Duration](w, 10, 20, 40) * time.Second

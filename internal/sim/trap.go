@@ -21,6 +21,7 @@ var baits = []bait{
 	{"PinForLink", 'H', (*world).fork, 0.5, 0.7},
 	{"AddForwarded", 't', (*world).fork, 0.5, 0.7},
 	{"ReleaseLink", 'k', (*world).abandonLinks, 0.1, 0.9},
+	{"ReleaseLink", 'H', (*world).abandonLinks, 0.1, 0.9},
 	{"FindLinks", 'E', (*world).forkAndLose, 0.8, 0.7},
 	{"StampSnapshot", 's', (*world).nameAndDrop, 0.9, 0.9},
 	{"ClearSnapshot", 'N', (*world).nameAndDrop, 0.9, 0.9},
@@ -48,7 +49,7 @@ func (w *world) baitTrap() {
 }
 
 func (w *world) forkAround() {
-	for range 4 {
+	for range 6 {
 		w.client(0, w.fork)
 	}
 	w.sleep(maxSlow / 2)
@@ -110,7 +111,6 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 }
 
 // spring most often has the author of the message forget why it was sent.
-// An end that is nil is fsck.
 func (w *world) spring(author, reader *cluster) {
 	bait := w.trap.bait
 	if bait.call == "" {
@@ -121,12 +121,11 @@ func (w *world) spring(author, reader *cluster) {
 	w.busy++
 	w.sleep(w.upTo(oneOf(w, maxHop, 10*maxHop)))
 	for _, c := range oneOf(w, [][]*cluster{{author}, {author}, {author}, {reader}, {author, reader}}...) {
-		if c != nil {
-			w.force(c, oneOf(w, bait.table, bait.table, bait.table, anyTable(w)))
-		}
+		w.force(c, oneOf(w, bait.table, bait.table, bait.table, anyTable(w)))
 	}
 	if w.chance(bait.outlasts) {
 		w.awaitSettling()
+		w.sleep(maxSlow / 2) // until the others forward to it again
 		w.forkAround()
 	}
 	w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
