@@ -4,7 +4,7 @@
 //
 //	# A heading for those that follow
 //	== name: what is broken
-//	test ./package TestName     (the simulation, if this line is left out)
+//	test ./package TestName     (and any flags; the simulation, if this line is left out)
 //	expect a regexp             (for the failure; its group goes in the table)
 //	file path/of/file.go
 //	- text that is in the file exactly once
@@ -39,6 +39,7 @@ const (
 type mutant struct {
 	heading, name, broken string
 	pkg, test, expect     string
+	flags                 []string
 	edits                 []edit
 }
 
@@ -59,7 +60,7 @@ func load(t *testing.T) []*mutant {
 				heading = rest
 			case "==":
 				name, broken, _ := strings.Cut(rest, ": ")
-				all = append(all, &mutant{heading, name, broken, "./internal/sim", "TestSchedules", violation, nil})
+				all = append(all, &mutant{heading, name, broken, "./internal/sim", "TestSchedules", violation, nil, nil})
 			default:
 				if !all[len(all)-1].set(word, rest) {
 					t.Fatalf("%s: cannot read %q", path, line)
@@ -73,7 +74,8 @@ func load(t *testing.T) []*mutant {
 func (m *mutant) set(word, rest string) bool {
 	switch word {
 	case "test":
-		m.pkg, m.test, _ = strings.Cut(rest, " ")
+		words := strings.Fields(rest)
+		m.pkg, m.test, m.flags = words[0], words[1], words[2:]
 	case "expect":
 		m.expect = rest
 	case "file":
@@ -135,7 +137,7 @@ func (m *mutant) run(t *testing.T, changed map[string]string) (passed bool, outp
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
-	test := exec.CommandContext(ctx, dir+"/test", "-test.v", "-test.run", "^"+m.test+"$")
+	test := exec.CommandContext(ctx, dir+"/test", append([]string{"-test.v", "-test.run", "^" + m.test + "$"}, m.flags...)...)
 	test.Dir = filepath.Join(root, m.pkg)
 	output, _ = test.CombinedOutput()
 	passed = bytes.Contains(output, []byte("--- PASS: "+m.test+" "))
