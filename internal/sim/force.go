@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -72,7 +74,7 @@ func (w *world) moveCrowd() {
 func (w *world) disaster() {
 	for more := true; more; more = w.chance(0.5) {
 		c := w.anyShard()
-		if w.template != nil && w.chance(0.2) {
+		if w.chance(0.2) {
 			c = w.shards[w.template.id.Shard]
 		}
 		if w.force(c, anyTable(w)); w.chance(0.6) {
@@ -81,8 +83,8 @@ func (w *world) disaster() {
 	}
 }
 
-// anyTable picks the kind of change that a forced start undoes. Every commit
-// with a change to the state writes 'm'.
+// anyTable picks the kind of change that a forced start undoes. Most commits
+// write 'm', and none writes 0.
 func anyTable(w *world) byte { return oneOf(w, []byte("\x00mmmEHNfiksl")...) }
 
 // earlierLog returns a log that ends shortly before a recent write to a table, on
@@ -165,8 +167,8 @@ func (w *world) pinAgain() {
 	}
 }
 
-// mend waits for the shards to settle by themselves, and resumes them. Exactly
-// the reachable layers must then be left (P4).
+// mend waits for the shards to settle by themselves. A new host must then be able
+// to pin every snapshot (P1), and a resume must leave only what is reachable (P4).
 func (w *world) mend() {
 	h := w.historian
 	w.eventually(func() string {
@@ -175,6 +177,15 @@ func (w *world) mend() {
 		}
 		return ""
 	})
+	host := &holder{host: "newcomer"}
+	w.insist(w.register(host))
+	var pins []errand
+	for _, c := range h.claims {
+		if c.stands && c.holder == 0 {
+			pins = append(pins, w.pinClaim(c, host))
+		}
+	}
+	w.insist(pins...)
 	// The historian objects if one of these deletions leaves its name behind.
 	for _, n := range h.names() {
 		w.insist(w.endClaim(h.claimsByName[n.Snapshot.String()]))
@@ -202,6 +213,23 @@ func (w *world) dropAll() {
 	w.eventually(w.leftovers)
 	w.onEachShard(w.check)
 	w.onEachShard(w.countsAreZero)
+}
+
+func (w *world) pinClaim(c *claim, host *holder) errand {
+	req := &api.PinRequest{Holder: host.name, Target: &api.PinRequest_Snapshot{Snapshot: c.name}}
+	return errand{c.chain[0].Shard, saying("Pin %s", c.name), func(n *node, _ moment) error {
+		// A wild clock may have left the horizon ahead, so each try has a new token.
+		req.Token = ids.TokenAt(dawn.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String()
+		reply, err := n.Pin(context.Background(), req)
+		chain := reply.GetChain()
+		slices.Reverse(chain)
+		if reason := reasonOf(err); reason == api.TokenExpired {
+			return errNoReply
+		} else if !reason.Retryable() && !slices.EqualFunc(chain, c.chain, func(l *api.Layer, id ids.Layer) bool { return l.Id == id.String() }) {
+			w.breach("wrong chain: %s stands, and its pin got %v, %v", c.name, chain, err)
+		}
+		return err
+	}}
 }
 
 // endClaim ends a reference that no client may have been told of.

@@ -99,8 +99,9 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 			return serve(n)
 		}
 		if sprung = true; holdsAnswer {
-			defer w.spring(n.cluster, from.cluster)
-			return serve(n)
+			answer, err := serve(n)
+			w.spring(n.cluster, from.cluster)
+			return answer, err
 		}
 		w.spring(from.cluster, n.cluster)
 		if n = w.route(to); n == nil {
