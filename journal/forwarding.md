@@ -51,7 +51,7 @@ pins, where they had been 13 to 15. **How much of that is this rule is not known
 That last may matter most. With the earlier four of each, on slower machines, 40,000 a second overwhelmed the stores and the generators while the catalog's nodes used under half their cores.
 I had taken the earlier limit for the catalog's without showing it.
 
-**It cost the simulation a third of its links,** as a reviewer found: of 5,000 schedules, 237 pinned a chain across shards, where 386 had. `make test` now runs 8,000.
+**It cost the simulation a third of its links,** as a reviewer found: of 5,000 schedules, 237 pinned a chain across shards, where 386 had. `make test` now runs 8,000, and [a family of link races](simulation.md#families) makes up for it.
 
 Not measured: how sizes drift over hours under this rule.
 

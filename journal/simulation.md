@@ -22,7 +22,7 @@ also about to be changed for speed, which needs a check that answers in seconds.
 - **The sweepers read under a real mutex.** While one chore waits inside a read, the other chores of
   its node wait too. Requests, commits and decisions that are already queued go on.
 - **The race detector** made 2,000 schedules cost 290 s of CPU instead of 25, to watch one thread. So
-  `make test` runs 5,000 without it and 200 with it.
+  `make test` runs 12,000 without it, and 200 of each family with it.
 
 A schedule has about 4,000 steps and takes about 11 ms.
 
@@ -74,10 +74,72 @@ Two weak spots were found by reading, and are not fixed:
 
 Few schedules catch `alarmWithoutRecheck`. When 51a2730 changed how children are
 forwarded, the first such seed moved from 843 to 2594, and the mutant survived the 2,000 seeds of `make mutants`.
-The 5,000 of `make test` still catch it. It now has a test of its own, which stages the race.
+The 5,000 of `make test` still caught it. It now has a test of its own, which stages the race.
+
+## Families
+
+Any new draw moves every seed. So new kinds of schedule are families of their own, each with a test. Adding
+these two left the 8,000 ordinary schedules with the same number of steps, 38,062,523 (at 60bada5).
+
+**`TestLinkRaces`** makes up for the links that [the forwarding rule](forwarding.md) took away. A shard forwards only
+while it has fresh news of the other's load, and the stretched rests had made that news stale. Here that one chore
+is not stretched. In 8,000 schedules of each (08eab1b's simulation, on the code of 52f2800):
+
+| | Ordinary | Link races |
+|---|--:|--:|
+| A pinned chain crossed shards | 375 | 1,723 |
+| A link was released | 2,028 | 4,620 |
+| A link's pin was repeated after its release | 94 | 337 |
+| A link's parent was condemned first | 43 | 88 |
+
+`make simulate` adds 250,000 of them to its million. That should be about 100,000 chains pinned across shards, where the old rule gave 77,000.
+
+## Forced starts
+
+`TestForcedStarts` takes shards back to any commit since they were first ready, on any branch: together, one after
+another, and while they settle. The old nodes go off and their DELETEs die. All other messages go on.
+The clock is held above the lost serials, as [the design](forced-start.md) assumes.
+
+**It has a judge of its own.** The oracle believes that what it was told stays true, and nearly each of its checks would have needed an
+exception. And what is promised depends on what the surviving logs hold, which no client knows. So the *historian* reads every commit as it lands.
+From the first forced start the oracle is only the clients' memory. The historian requires that:
+
+- A snapshot or hold stays, with its chain, unless its end was asked for or a forced start broke it.
+- A broken one keeps its bytes until a shard on its chain, at or below that layer, is resumed.
+- A grant is whole. The one excuse is a chain through lost rows, on a shard that has not settled since the loss.
+- Once all are settled, whatever stands is whole and is promised again, each link above it has a hold, no name dangles,
+  and every shard has every fence that survived. A new host can pin every snapshot.
+- No holder number is given twice. A token has one outcome until its record may have been lost.
+- After the resume only what is reachable is left, and in the end no row.
+
+**It can fail.** A first version ran against the design before settling (52f2800), with a shard counted as settled once it was resumed.
+Of 10,000 schedules, 1,857 failed, and among them were the gaps that were known:
+
+| First symptom | Schedules |
+|---|--:|
+| A leak, such as a forgotten link leaves | 662 |
+| A shard lacks a fence that another has | 491 |
+| A holder number is given twice | 263 |
+| A snapshot or hold returns, or is granted, without its bytes | 252 |
+| A name dangles | 80 |
+| The resume is never accepted, as with orphans | 73 |
+| The forced shard grants on a chain that has lost a row or a seal | 36 |
+
+**Chance was not enough.** With starts forced at random times, 6 of 23 planted bugs survived 2,000 seeds. Most need one message to outlast both the
+loss and the settling. Holding up a call and forcing a start at one end hardly helped either. What did was to lure the call with a short script, keep other faults
+away, and undo the very commit that the message rests on (`trap.go`). Two of the six break no promise that we can find, and were left out. The other 21
+[are caught](../docs/mutants.md#forced-starts), with one more, but the rarest in only 1 of 2,000 seeds. A schedule has about 14,000 steps.
+
+| Seed | Where | What |
+|---|---|---|
+| 12094, of the first version | A draft of `settle` | The answer that a link's parent had gone was delayed. The parent's shard was forced again, to the branch that had it, and all settled. Then the answer dropped promised holds. Now a shard mends one page at a time (`answersOutOfOrder`). |
+| 1946, of the first version | The simulation | It waited for `fsck` to end before it set the clocks right, and under a clock far behind a link's new tokens were born expired. `fsck` no longer runs rounds after a forced start, and is not simulated. |
+| 37536, at 7eb7e6e | The first walk; **open** | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compares only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Asking the store about each layer would find it, while grants wait. |
+
+Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
 ## What it leaves out
 
 `arbiter.Loop`, `store.Layers`, routing, the real engine and the SDK; filler, dry runs, presigning and
-`ListHolds`; the engine's `Trouble`; disks that lose commits. Two thousand schedules run 86% of the
+`ListHolds`; the engine's `Trouble`; disks that lose commits unasked. Two thousand schedules run 86% of the
 statements of `catalog`, `arbiter`, `shard` and `collector`.
