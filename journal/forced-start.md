@@ -59,6 +59,7 @@ Both were written from a description of the design, while I wrote the code, by p
 | A late "this parent is gone", from before another forced start, drops what has come back. My first fix, which swaps holds instead of releasing them, covered only half of it. | Model; simulation, 1 seed in 20,000 | One page at a time on each shard. |
 | A fence reaches shard 0 after its pass, and a third shard is finished without it. The modeller's first fix was wrong too. | Model | Shard 0 passes last. |
 | A forgotten holder takes its first hold after the last pass, and nobody can find it. | Model | The slow chore tells shard 0 of holders, and the pass does not. |
+| A layer was deleted in the lost commits, and a late PUT stored wrong bytes of the right size under its key. The walk compared only sizes. | Simulation, seed 37536 | It verifies each object that is newer than the shard's horizon. Verifying all would keep grants waiting for hours. |
 | With a clock far behind, new tokens were born expired and the rounds never ended. | Simulation | They use the shard's own idea of the present. |
 
 The model also showed that two of my rules were not needed, and they went.

@@ -130,6 +130,9 @@ func (tx *Tx) latest() int64 {
 // agree has passed.
 func (tx *Tx) AdvanceHorizon() {
 	s, p, env := tx.State, &tx.State.pace, tx.env
+	if !s.Recovery.Walked() { // the walk takes it for a time before the lost commits
+		return
+	}
 	allowed := s.Horizon + env.Uptime - p.advancedAt
 	p.advancedAt = env.Uptime
 	if env.Uptime-p.watchedFrom >= env.Window {

@@ -27,7 +27,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 	if view.Err() != nil {
 		return view.Err()
 	}
-	for w := newWalk(c, 0, state.NextSerial()); ctx.Err() == nil; {
+	for w := newWalk(c, 0, state); ctx.Err() == nil; {
 		page, err := w.next(ctx)
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 		if view.Err() != nil {
 			return 0, view.Err()
 		}
-		r.walk = newWalk(r.Collector, state.Reconcile.After, state.NextSerial())
+		r.walk = newWalk(r.Collector, state.Reconcile.After, state)
 		r.rest = restUnless(!state.Recovery.Walked(), pageRest) // grants are waiting for it
 	}
 	page, err := r.walk.next(ctx)

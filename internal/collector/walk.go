@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -17,6 +18,7 @@ import (
 type walk struct {
 	*Collector
 	after, through uint64
+	doubtFrom      int64 // objects that were written from then on are verified one by one
 	spreads        [ids.Spreads]struct {
 		listed []store.Listed
 		ended  bool
@@ -31,9 +33,14 @@ type findings struct {
 	last                    bool
 }
 
-// newWalk leaves out the layers from nextSerial on, which it could chase for ever.
-func newWalk(c *Collector, after, nextSerial uint64) *walk {
-	return &walk{Collector: c, after: after, through: max(nextSerial, 1) - 1}
+// newWalk leaves out the layers that are yet to come, which it could chase for ever.
+func newWalk(c *Collector, after uint64, state catalog.State) *walk {
+	w := &walk{Collector: c, after: after, through: max(state.NextSerial(), 1) - 1, doubtFrom: math.MaxInt64}
+	if !state.Recovery.Walked() {
+		// In the lost commits a layer may have been deleted, and a late PUT have put other bytes there.
+		w.doubtFrom = state.Horizon
+	}
+	return w
 }
 
 // next compares the next page. After an error it can be called again.
@@ -50,15 +57,15 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	if last != 0 {
 		bound = min(bound, last)
 	}
-	sizes := map[uint64]int64{}
+	objects := map[uint64]store.Listed{}
 	var used [ids.Spreads]int
 	for i, spread := range w.spreads {
 		for ; used[i] < len(spread.listed) && spread.listed[used[i]].ID.Serial <= bound; used[i]++ {
-			sizes[spread.listed[used[i]].ID.Serial] = spread.listed[used[i]].Size
+			objects[spread.listed[used[i]].ID.Serial] = spread.listed[used[i]]
 		}
 	}
 	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.ID.Serial > bound || l.State == catalog.Deleted })
-	found, err := w.compare(ctx, layers, sizes)
+	found, err := w.compare(ctx, layers, objects)
 	if err != nil {
 		return findings{}, err
 	}
@@ -88,20 +95,20 @@ func (w *walk) list(ctx context.Context) (uint64, error) {
 	return bound, nil
 }
 
-// compare takes the layers and the sizes of the objects in one range of serials.
-func (w *walk) compare(ctx context.Context, layers []catalog.Layer, sizes map[uint64]int64) (findings, error) {
-	found := findings{layers: len(layers), objects: len(sizes)}
-	var unlisted []catalog.Layer
+// compare takes the layers and the objects in one range of serials.
+func (w *walk) compare(ctx context.Context, layers []catalog.Layer, objects map[uint64]store.Listed) (findings, error) {
+	found := findings{layers: len(layers), objects: len(objects)}
+	var doubtful []catalog.Layer
 	for _, l := range layers {
-		size, listed := sizes[l.ID.Serial]
-		delete(sizes, l.ID.Serial)
+		o, listed := objects[l.ID.Serial]
+		delete(objects, l.ID.Serial)
 		if l.Filler {
 			found.filler++
-		} else if l.State == catalog.Sealed && (!listed || size != l.Spec.Size) {
-			unlisted = append(unlisted, l)
+		} else if l.State == catalog.Sealed && (!listed || o.Size != l.Spec.Size || o.Written >= w.doubtFrom) {
+			doubtful = append(doubtful, l)
 		}
 	}
-	for _, serial := range slices.Sorted(maps.Keys(sizes)) {
+	for _, serial := range slices.Sorted(maps.Keys(objects)) {
 		// Most of these were simply deleted after they were listed.
 		id := ids.Layer{Shard: w.Shard, Serial: serial}
 		if exists, err := w.Store.Exists(ctx, id); err != nil {
@@ -110,7 +117,7 @@ func (w *walk) compare(ctx context.Context, layers []catalog.Layer, sizes map[ui
 			found.strays = append(found.strays, id)
 		}
 	}
-	for some := range slices.Chunk(unlisted, catalog.MaxDepth) {
+	for some := range slices.Chunk(doubtful, catalog.MaxDepth) {
 		lost, err := w.confirmLost(ctx, some)
 		if err != nil {
 			return found, err

@@ -229,6 +229,7 @@ func TestAForcedShardRegainsTheHoldsOfLinks(t *testing.T) {
 		}
 		force()
 		p.elapsed += wait
+		p.do(0, (*catalog.Tx).Walked)
 		p.do(0, (*catalog.Tx).AdvanceHorizon)
 		p.settle()
 		if p.resume(); p.collect() != 1 {

@@ -52,7 +52,7 @@ func (b *bucket) has(id ids.Layer) bool {
 // put is create-only.
 func (b *bucket) put(l *layer, intact bool) {
 	if o := objectOf(l.id); !b.has(l.id) {
-		o.Size, o.intact = l.spec.Size, intact
+		o.Size, o.Written, o.intact = l.spec.Size, dawn.Add(b.w.now).UnixMilli(), intact
 		b.objects.Set(o)
 		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
 		if w := b.w; l.deleteConfirmed && w.reach(putAfterDelete) {

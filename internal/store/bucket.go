@@ -17,8 +17,9 @@ var (
 
 // An Object is an entry of a listing.
 type Object struct {
-	Key  string
-	Size int64
+	Key     string
+	Size    int64
+	Written int64 // Unix milliseconds, by the store's clock
 }
 
 // An Upload is a multipart upload that was neither completed nor aborted.

@@ -107,8 +107,8 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) ([]catalog
 
 // A Listed is a layer's object, as a listing shows it.
 type Listed struct {
-	ID   ids.Layer
-	Size int64
+	ID            ids.Layer
+	Size, Written int64
 }
 
 // List returns the next objects of one shard and spread after a serial, in
@@ -123,7 +123,7 @@ func (l *Layers) List(ctx context.Context, after ids.Layer, spread int) (listed 
 		}
 		for _, o := range objects {
 			if id, ours := l.repository.ParseKey(o.Key); ours {
-				listed = append(listed, Listed{id, o.Size})
+				listed = append(listed, Listed{id, o.Size, o.Written})
 			}
 		}
 		if len(listed) > 0 || !more {

@@ -241,7 +241,7 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 		if info.Err != nil {
 			return nil, false, s.failed("list", prefix, info.Err)
 		}
-		if objects = append(objects, Object{Key: info.Key, Size: info.Size}); len(objects) == pageSize {
+		if objects = append(objects, Object{Key: info.Key, Size: info.Size, Written: info.LastModified.UnixMilli()}); len(objects) == pageSize {
 			return objects, true, nil
 		}
 	}

@@ -142,6 +142,7 @@ func (t trial) listAll(prefix, after string) (all []store.Object, pages int) {
 		var err error
 		page, more, err = t.List(t.ctx, prefix, after)
 		t.want("list", err, nil)
+		t.undate(page)
 		if all = append(all, page...); len(page) > 0 {
 			after = page[len(page)-1].Key
 		} else if more {
@@ -193,7 +194,7 @@ func (t trial) churn() {
 				if err := errors.Join(created, listed, t.Delete(t.ctx, []string{key})[0]); err != nil {
 					return err
 				}
-				if !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
+				if t.undate(page); !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
 					return fmt.Errorf("%v lacks %s or the anchor", page, key)
 				}
 			}
@@ -350,5 +351,15 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 		if err == nil || errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrMismatch) {
 			t.Errorf("%s: got %v, want an error that decides nothing", call, err)
 		}
+	}
+}
+
+// undate checks that the objects of a listing are new, and clears their times.
+func (t trial) undate(page []store.Object) {
+	for i, o := range page {
+		if age := time.Since(time.UnixMilli(o.Written)); age.Abs() > time.Hour {
+			t.Errorf("%s is listed as written %v ago", o.Key, age)
+		}
+		page[i].Written = 0
 	}
 }
