@@ -76,7 +76,7 @@ func TestAudit(t *testing.T) {
 func (a *audit) judge(t *testing.T, work ...string) {
 	// What began after the patience ran out could only fail, and would bury the cause.
 	deadline, _ := a.ctx.Deadline()
-	r := a.soFar().where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
+	r := withDoubts(a.soFar()).where(func(e event) bool { return a.began.Add(e.Start).Before(deadline) })
 	if a.ctx.Err() != nil {
 		t.Error("the patience ran out")
 	}
@@ -219,7 +219,7 @@ func tally(r record) string {
 	for _, e := range r {
 		kind := e.Op
 		switch e.Op {
-		case "fault", "push", "await", "leak", "status", "why", "steer":
+		case "fault", "push", "await", "leak", "status", "why", "steer", "forced", excused:
 			kind += ", " + e.Name
 		case "look":
 			kind += ", " + e.Got

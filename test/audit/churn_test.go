@@ -59,6 +59,8 @@ type churn struct {
 	jobs  sync.WaitGroup
 	slots chan struct{} // for the jobs that are not asleep
 	over  chan struct{} // wakes the sleepers
+	// forgetful says that releases and deletions may be lost.
+	forgetful bool
 
 	mu        sync.Mutex
 	holders   []string
@@ -93,6 +95,11 @@ func (c *churn) run(goOn func() bool) {
 			c.note(event{Op: "skipped"})
 		}
 	}
+	c.flush()
+}
+
+// flush wakes the jobs that are asleep, and waits for all.
+func (c *churn) flush() {
 	close(c.over)
 	c.jobs.Wait()
 	c.over = make(chan struct{})
@@ -500,7 +507,9 @@ func (j *job) deepChain() {
 	if j.release(draft.Hold.ID); !ok {
 		return
 	}
-	j.stop(vm, head)
+	if j.stop(vm, head); j.forgetful {
+		return
+	}
 	j.jobs.Go(func() {
 		e := j.begin(event{Op: "reclaimed", Layer: head.id})
 		j.until(func() bool {

@@ -1,343 +1,411 @@
 package audit
 
 import (
-	"fmt"
+	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
-// TestForcedStart loses a majority under the main job, and with it two seconds
-// of writes. It then follows docs/operations.md, in storms.
-func TestForcedStart(t *testing.T) {
-	a := &audit{storms: 3*time.Minute + min(*duration, time.Minute)}
-	a.start(t, local.Options{})
-	c := a.newChurn()
-	a.users.Go(a.forceStart)
-	c.run(a.stormy)
-	a.users.Wait()
-	a.heal()
-	a.dropAll("", churned)
-	a.settle("the bucket has no layer", a.unlikeBucket(nil))
-	a.settle("the catalog has nothing", a.unlikeCounts(0, 0, 0, 0))
+var safeFor = flag.Duration("forced", 0, "with -cluster: somebody will force a start, from logs that have at least this much of the load")
 
-	// A reference may be lost now, and its layers after the resume. The rest is still promised.
-	a.events = a.soFar().where(func(e event) bool {
-		return !slices.Contains([]string{"hold", "add", "save", "again", "see", "state", "release", "delete", "why"}, e.Op) && e.Err != missing
-	})
-	a.judge(t, "forced", "forwarded", "fault")
+// A forcing breaks a cluster under the main job, and is its operator afterwards.
+type forcing struct {
+	*churn
+	random *rand.Rand
+	// doomed has the objects that forced shards must not delete yet.
+	doomed map[string]bool
 }
 
-func (a *audit) forceStart() {
-	random, nodes, store := rand.New(rand.NewPCG(*seed, 5)), a.cluster.Nodes(), a.cluster.Stores()[0]
-	survivor := nodes[random.IntN(3)]
-	lost := slices.DeleteFunc(slices.Clone(nodes), func(p *local.Process) bool { return p == survivor })
-	time.Sleep(10 * time.Second)
-	survivor.Kill()
-	time.Sleep(2 * time.Second)
-	for _, p := range lost {
-		p.Kill()
-	}
-	time.Sleep(time.Second) // for their last DELETEs
-	before, err := a.objects()
-	a.local(err)
+// TestForcedStart loses two nodes of three for good, and seconds of every shard.
+// After the resume it loses the survivor, and is forced from a disk that never saw that.
+func TestForcedStart(t *testing.T) {
+	underLoad(t, true, func(f *forcing) {
+		nodes, all := f.shuffled(), []string{"0", "1", "2"}
+		cut := f.leaveBehind(nodes, 10*time.Second, func() {})
+		f.force(nodes[0], cut, all)
+		f.crash(nodes[:1])
+		f.recover()
 
-	// The bucket is away, and the survivor dies as soon as it is forced.
-	store.Kill()
-	a.local(survivor.Start())
-	for shard := range 3 {
-		a.await("force-start", func() bool {
-			_, failure := a.command(nil, "force-start", "--yes", "--shard", fmt.Sprint(shard))
+		nodes[0].Kill()
+		f.force(nodes[1], cut, all)
+		living := nodes[1:2:2]
+		for range 2 {
+			p, err := f.cluster.AddNode()
+			f.local(err)
+			living = append(living, p)
+		}
+		f.crash(living)
+		f.recover()
+		for _, p := range []*local.Process{nodes[0], nodes[2]} {
+			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
+		}
+		f.strike(f.random, target{"all nodes", func() []*local.Process { return living }, harms[:1]}) // the pause must not come back
+	})
+}
+
+// TestForcedStartOfSomeShards forces one or two shards at a time, while the others
+// lose nothing. Every other time, a second start is forced from a log that was settling.
+func TestForcedStartOfSomeShards(t *testing.T) {
+	underLoad(t, false, func(f *forcing) {
+		sets := [][]string{{"1"}, {"0"}, {"0", "2"}, {"2"}, {"1", "2"}, {"0", "1"}}
+		lose := func(shards []string, meanwhile func()) {
+			nodes := f.shuffled()
+			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second, meanwhile), shards)
+			f.local(f.startAll(nil))
+			f.onlyOthersGrant(shards)
+		}
+		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
+			if lose(sets[(round+int(*seed)-1)%len(sets)], func() {}); round%2 == 1 {
+				lose(sets[f.random.IntN(len(sets))], func() {
+					f.cluster.Stores()[0].Thaw()
+					time.Sleep(time.Duration(f.random.IntN(300)) * time.Millisecond)
+				})
+			}
+			f.crash(f.cluster.Nodes())
+			f.recover()
+		}
+	})
+}
+
+// TestForcedStartElsewhere is the operator of a cluster that somebody else breaks and forces, once.
+func TestForcedStartElsewhere(t *testing.T) {
+	if *safeFor == 0 {
+		t.Skip("it needs -cluster and -forced")
+	}
+	a := &audit{storms: *duration}
+	a.joinElsewhere(t)
+	a.forcing(t, func(f *forcing) {
+		t.Logf("keep every replica up until %v, and force the start before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
+		var shards []string
+		f.await("a start is forced, and every shard answers", func() (all bool) {
+			time.Sleep(time.Second)
+			shards, all = f.status().forced()
+			return all && shards != nil
+		})
+		t.Logf("shards %v were forced; make no more faults", shards)
+		f.noteLoss(*safeFor, shards, len(f.status().Shards))
+		f.recover()
+		t.Log("deletion is resumed; every shard now needs three replicas")
+	})
+}
+
+func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
+	a := &audit{storms: 4*time.Minute + *duration}
+	a.start(t, local.Options{Secure: secure})
+	a.forcing(t, func(f *forcing) {
+		time.Sleep(8 * time.Second)
+		operate(f)
+	})
+}
+
+func (a *audit) newForcing() *forcing {
+	f := &forcing{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5)), doomed: map[string]bool{}}
+	f.forgetful = true
+	return f
+}
+
+// forcing runs the main job, with fences and names, for as long as the operator works.
+func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
+	f := a.newForcing()
+	a.repeat(1500*time.Millisecond, f.fenceOne)
+	a.users.Go(func() { operate(f); a.done.Store(true) })
+	for range 3 {
+		a.repeat(150*time.Millisecond, f.name)
+	}
+	f.run(func() bool { return !a.done.Load() && a.ctx.Err() == nil })
+	a.users.Wait()
+	f.flush()
+	a.heal()
+	f.takeStock()
+	f.finish(t, "forwarded", "fence", "set", "again", doubtful)
+}
+
+// finish drops everything that is listed. Then nothing may be left, or paused.
+func (f *forcing) finish(t *testing.T, work ...string) {
+	f.flush()
+	each(list[named](f.audit, "ListNames", "names", fields{}), func(n named) { f.point(n.Name, "") })
+	f.dropAll("", churned)
+	f.settle("the bucket has no layer", f.unlikeBucket(nil))
+	f.settle("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
+	f.judge(t, append(work, "loss", "stocked")...)
+}
+
+// name publishes, names and deletes a snapshot, with time for a loss between the steps.
+func (f *forcing) name() {
+	j := job{churn: f.churn, holder: choose(f.churn, &f.holders)}
+	s, ok := j.extend(choose(f.churn, &f.live).head, 1)
+	if !ok {
+		return
+	}
+	f.users.Go(func() {
+		name := token() + ":1"
+		time.Sleep(rand.N(8 * time.Second))
+		if f.point(name, s.id).Err == "" && rand.N(4) > 0 {
+			time.Sleep(rand.N(8 * time.Second))
+			f.point(name, "")
+			f.remove(s.id)
+		}
+	})
+}
+
+func (f *forcing) shuffled() []*local.Process {
+	nodes := f.cluster.Nodes()
+	f.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// cutOff kills the first node, and returns a time up to which its logs surely have
+// everything: after it, each shard has committed while another node was frozen.
+func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration {
+	f.await("every shard has three voters", func() bool {
+		voting := 0
+		for _, p := range nodes {
+			s, _ := raft.StatusOf(f.ctx, f.https, p.URL) // a node that does not answer has none
+			for shard, r := range s.Hosted {
+				if r.Ready && !r.Learner && len(s.Members[shard].Voters) == 3 {
+					voting++
+				}
+			}
+		}
+		return voting == 3*3
+	})
+	nodes[1].Freeze()
+	cut := time.Since(f.began)
+	each([]int{0, 1, 2}, func(shard int) { f.must("AdminService/GetCollector", fields{"shard": shard}, nil) })
+	nodes[1].Thaw()
+	meanwhile()
+	nodes[0].Kill()
+	return cut
+}
+
+// leaveBehind lets the others work on without the first node, and then kills them.
+func (f *forcing) leaveBehind(nodes []*local.Process, by time.Duration, meanwhile func()) time.Duration {
+	cut := f.cutOff(nodes, meanwhile)
+	time.Sleep(by)
+	nodes[1].Kill()
+	nodes[2].Kill()
+	return cut
+}
+
+// force starts shards from the only node that is up. It leaves the store frozen, so they cannot settle.
+func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []string) {
+	time.Sleep(time.Second) // for the last DELETEs and replies
+	f.noteLoss(cut, shards, 3)
+	f.local(survivor.Start())
+	time.Sleep(time.Second) // for it to find the bucket
+	f.cluster.Stores()[0].Freeze()
+	for _, shard := range shards {
+		f.await("force-start", func() bool {
+			_, failure := f.command(nil, "force-start", "--yes", "--shard", shard, "--node", survivor.URL)
 			return failure == ""
 		})
 	}
-	survivor.Kill()
-	a.local(store.Start())
-	a.local(survivor.Start())
-
-	// New nodes join, and come to lead.
-	living := []*local.Process{survivor}
-	for range lost {
-		p, err := a.cluster.AddNode()
-		a.local(err)
-		living = append(living, p)
-	}
-	targets := []target{{"a node", func() []*local.Process { return living[random.IntN(3):][:1] }, harms},
-		{"all nodes", func() []*local.Process { return living }, harms}, {"the store", a.cluster.Stores, harms}}
-	for began := time.Now(); time.Since(began) < min(*duration, time.Minute); time.Sleep(spell(random)) {
-		a.strike(random, targets[random.IntN(len(targets))])
-		a.deletesNothing(before)
-	}
-
-	// Deleted snapshots have returned without their bytes, and raise the alarm until they go again.
-	_, failure := a.command(nil, "fsck")
-	a.expect("forced", "fsck runs", failure == "" || strings.HasPrefix(failure, "exit status 5:"), true)
-	a.done.Store(true)
-	kept := a.keepWhatIsWhole()
-	a.await("gc resume lasts", func() bool {
-		a.mustRun("gc", "resume")
-		time.Sleep(5 * time.Second) // two listings of the bucket
-		for _, shard := range a.status().Shards {
-			if shard.Error+shard.Collector.Paused != "" {
-				a.note(event{Op: "alarm after a resume"})
-				return false
-			}
-		}
-		return true
-	})
-	a.stillWhole(kept)
-	a.dropAll("", churned)
-	for _, p := range lost {
-		a.mustRun("node", "remove", p.URL)
-	}
-	a.strike(random, target{"all nodes", targets[1].processes, harms[:1]}) // the pause must not come back
 }
 
-// keepWhatIsWhole ends all holds, and the snapshots that have lost bytes. Of the
-// others, half stay, and half are deleted under a new hold.
-func (a *audit) keepWhatIsWhole() (kept []granted) {
-	a.dropAll("", "none")
-	keeper := a.register("keeper", token())
-	for i, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": churned}) {
+func (f *forcing) noteLoss(cut time.Duration, shards []string, of int) {
+	e := event{Op: "loss", Start: cut, List: shards}
+	if len(shards) == of {
+		e.Got = everyShard
+	}
+	l, found := loss{event: f.end(e)}, f.lookInBucket()
+	for _, e := range f.soFar().of("layer") {
+		if _, ok := found[e.Got]; ok && l.forced(e.Layer) {
+			f.doomed[e.Got] = true
+		}
+	}
+}
+
+// probe tries once on each node to have a shard decide a pin of no layer, and returns its answer.
+func (f *forcing) probe(shard, holder string) (reason string) {
+	n, _ := strconv.Atoi(shard)
+	req := fields{"token": token(), "holder": holder, "layer": ids.Layer{Shard: ids.Shard(n), Serial: 1}.String()}
+	for _, node := range f.nodes {
+		if reason = f.try(f.https, 500*time.Millisecond, node, "Pin", req, nil); reason != noAnswer {
+			break
+		}
+	}
+	return reason
+}
+
+// onlyOthersGrant is for shards that cannot settle.
+func (f *forcing) onlyOthersGrant(forced []string) {
+	holder := f.holders[len(f.holders)-1] // it is never fenced
+	for _, shard := range []string{"0", "1", "2"} {
+		f.must("AdminService/GetCollector", fields{"shard": shard}, nil)
+		if slices.Contains(forced, shard) {
+			f.expect("forced", "an unsettled shard decides no pin", f.probe(shard, holder), noAnswer)
+			f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
+		} else {
+			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
+		}
+	}
+}
+
+// crash lets the shards settle, and kills nodes as they do.
+func (f *forcing) crash(nodes []*local.Process) {
+	f.cluster.Stores()[0].Thaw()
+	for range 3 {
+		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
+		some := nodes[f.random.IntN(len(nodes)):][:1]
+		f.strike(f.random, target{"a node", func() []*local.Process { return some }, harms[:1]})
+	}
+}
+
+func (s status) forced() (shards []string, allAnswer bool) {
+	for i, shard := range s.Shards {
+		if shard.Error != "" {
+			return nil, false
+		} else if strings.Contains(shard.Collector.Paused, "the shard was forced") {
+			shards = append(shards, strconv.Itoa(i))
+		}
+	}
+	return shards, true
+}
+
+// recover takes steps 3 and 4 of "A majority is lost", once each.
+func (f *forcing) recover() {
+	losses := f.soFar().of("loss")
+	for _, shard := range losses[len(losses)-1].List {
+		f.await("a forced shard settles by itself", func() bool { return f.probe(shard, f.holders[len(f.holders)-1]) != noAnswer })
+	}
+	e := f.begin(event{Op: "settled"})
+	f.fsck()
+	f.end(e)
+	f.takeStock()
+	f.fencesHold()
+	f.pinAgain()
+
+	time.Sleep(5 * time.Second) // two rests of the reconciler, for the other shards to do their worst
+	found := f.lookInBucket()
+	maps.DeleteFunc(found, func(key string, _ int64) bool { return !f.doomed[key] })
+	f.expect("forced", "no object of a forced shard has gone", differ(f.doomed, found), "")
+	clear(f.doomed)
+	f.note(event{Op: "resume"})
+	f.operate([]string{"gc", "resume"}, "ResumeCollector")
+
+	time.Sleep(6 * time.Second)
+	f.takeStock()
+	f.fsck()
+	for _, shard := range f.status().Shards {
+		f.expect("forced", "one resume lasts", shard.Collector.Paused, "")
+	}
+}
+
+func (f *forcing) fsck() { f.operate([]string{"fsck"}, "Settle", "Check") }
+
+// operate runs a command or, with no binary, its calls on every shard.
+func (f *forcing) operate(command []string, methods ...string) {
+	if f.cluster != nil {
+		f.mustRun(command...)
+		return
+	}
+	for _, method := range methods {
+		for shard := range f.status().Shards {
+			var reply struct{ Problems []string }
+			req, reason := fields{"shard": shard}, noAnswer
+			if method == "Settle" {
+				clear(req)
+			}
+			f.until(func() bool {
+				reason = f.try(f.https, time.Minute, pick(f.nodes), "AdminService/"+method, req, &reply)
+				return reason != noAnswer
+			})
+			f.expect("forced", method, reason+strings.Join(reply.Problems, "; "), "")
+		}
+	}
+}
+
+// lookInBucket notes each layer that was published and has no object, as a read would.
+func (f *forcing) lookInBucket() (found map[string]int64) {
+	r := f.soFar()
+	e := f.begin(event{Op: "fetch", Err: missing})
+	f.until(func() bool {
+		var err error
+		found, err = f.objects()
+		return err == nil
+	})
+	l, uploaded := newLedger(r), map[string]bool{}
+	for _, save := range grants(r, "save") {
+		for id := save.Got; id != ""; id = l.parent[id] {
+			uploaded[id] = true
+		}
+	}
+	known := r.where(func(e event) bool { return e.Err == missing }).firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
+	for _, made := range r.of("layer") {
+		if _, ok := found[made.Got]; !ok && uploaded[made.Layer] && known.at(made.Layer) == never {
+			e.Layer = made.Layer
+			f.end(e)
+		}
+	}
+	return found
+}
+
+// takeStock lists all snapshots, holds and names, and then the bucket.
+func (f *forcing) takeStock() {
+	stock, pins := f.begin(event{Op: "stock"}), map[string]event{}
+	fenced := fences(withDoubts(f.soFar())) // their holds may be on their way out
+	for _, e := range grants(f.soFar(), "hold") {
+		pins[e.Hold] = e
+	}
+	for _, s := range list[snapshot](f.audit, "ListSnapshots", "snapshots", fields{"namespace": churned}) {
+		stock.List = append(stock.List, s.ID)
+		f.end(event{Op: "stocked", Start: stock.Start, Snapshot: s.ID, Got: s.Head})
+	}
+	for _, e := range f.soFar().of("register") { // shard 0 may not list them all
+		for _, id := range f.holds(e.Holder) {
+			if stock.List = append(stock.List, id); pins[id].Got != "" && fenced.at(e.Holder) == never {
+				f.end(event{Op: "stocked", Start: stock.Start, Hold: id, Holder: e.Holder, Got: pins[id].Got})
+			}
+		}
+	}
+	names := list[named](f.audit, "ListNames", "names", fields{})
+	for _, n := range names {
+		stock.List = append(stock.List, n.Name)
+	}
+	f.end(stock)
+	each(names, func(n named) {
+		var now named
+		e := f.begin(event{Op: "delete", Snapshot: n.Snapshot})
+		if e.Err = f.call("DeleteSnapshot", fields{"snapshot": n.Snapshot}, nil); e.Err != "snapshot_named" {
+			f.end(e)
+			f.call("GetName", fields{"name": n.Name}, &now)
+		}
+		f.expect("forced", "a name has its snapshot, and keeps it", now.Snapshot, "")
+	})
+	f.lookInBucket()
+}
+
+// fencesHold tries each fenced holder on each shard.
+func (f *forcing) fencesHold() {
+	shards := len(f.status().Shards)
+	each(grants(withDoubts(f.soFar()), "fence"), func(e event) {
+		for shard := range shards {
+			reason := noAnswer
+			f.until(func() bool { reason = f.probe(strconv.Itoa(shard), e.Holder); return reason != noAnswer })
+			f.expect("forced", "a fence that some shard has is on all", reason, "holder_fenced")
+		}
+	})
+}
+
+// pinAgain has a new holder pin the heads of half the references that may be lost, for good.
+func (f *forcing) pinAgain() {
+	r, holder := withDoubts(f.soFar()), f.register(churned+"-again", token())
+	l := newLedger(r)
+	each(r.of(doubtful).where(func(e event) bool { return e.Until == never && l.until(e) == never && rand.N(2) == 0 }), func(lost event) {
 		var vm granted
-		if a.call("Pin", fields{"token": token(), "holder": keeper, "snapshot": s.ID, "presign": true}, &vm) != "" {
-			a.remove(s.ID)
-			continue
+		e := f.begin(event{Op: "hold", Token: token(), Holder: holder, Layer: lost.Got})
+		e.Err = f.call("Pin", fields{"token": e.Token, "holder": holder, "layer": lost.Got}, &vm)
+		if e.Hold, e.Got = vm.Hold.ID, vm.Hold.Layer; e.Err != "layer_not_sealed" || lost.List == nil { // a draft has a List
+			f.end(e)
 		}
-		whole := a.readsWhole(vm)
-		if !whole || i%2 == 0 {
-			a.remove(s.ID)
-		}
-		if !whole || i%2 == 1 {
-			a.must("Release", fields{"hold": vm.Hold.ID}, nil)
-			vm.Hold.Released = true
-		}
-		if vm.Snapshot = s; whole {
-			kept = append(kept, vm)
-		}
-	}
-	return kept
-}
-
-func (a *audit) readsWhole(vm granted) bool {
-	return !slices.ContainsFunc(vm.Chain, func(l layer) bool { return !a.fetch(l, l.Spec.SHA256) })
-}
-
-func (a *audit) stillWhole(kept []granted) {
-	for _, vm := range kept {
-		whole := a.readsWhole(vm)
-		if !whole && vm.Hold.Released && slices.ContainsFunc(a.soFar().of("delete"), func(e event) bool { return e.Snapshot == vm.Snapshot.ID }) &&
-			a.call("GetSnapshot", fields{"snapshot": vm.Snapshot.ID}, nil) != "" {
-			continue // one of the last jobs has deleted it
-		}
-		a.expect("forced", "the resume leaves a chain whole", whole, true)
-	}
-	a.expect("forced", fmt.Sprint(len(kept), " chains were kept"), len(kept) > 10, true)
-}
-
-// deletesNothing requires that every shard says why it is paused, and that no object has gone.
-func (a *audit) deletesNothing(before map[string]int64) {
-	var s status
-	a.await("every shard answers", func() bool {
-		s = a.status()
-		for _, shard := range s.Shards {
-			if shard.Error != "" {
-				return false
-			}
-		}
-		return true
 	})
-	for _, shard := range s.Shards {
-		a.expect("forced", "the shard is paused", strings.Contains(shard.Collector.Paused, "forced"), true)
-	}
-	now, err := a.objects()
-	a.local(err)
-	var gone []string
-	for key := range before {
-		// The local store itself aborts the open uploads when it restarts.
-		if _, ok := now[key]; !ok && strings.HasPrefix(key, "layers/") {
-			gone = append(gone, key)
-		}
-	}
-	a.expect("forced", "objects that have gone", gone, "[]")
-}
-
-// TestForcedStartOfAParentsShard forces one shard from a log that lacks the
-// holds of other shards' links. Those shards lose nothing. After the steps of
-// docs/operations.md, a chain that is pinned again must stay whole.
-func TestForcedStartOfAParentsShard(t *testing.T) {
-	a := &audit{}
-	a.start(t, local.Options{})
-	c, nodes := a.newChurn(), a.cluster.Nodes()
-	j, parent := job{churn: c, holder: c.holders[0]}, c.templates[0]
-	nodes[0].Kill()
-	var child saved
-	a.await("a child is forwarded", func() (ok bool) {
-		child, ok = j.extend(parent.head, 1)
-		return ok && shardOf(child.head.id) != shardOf(parent.head.id)
-	})
-	a.forceFromFirstNode(shardOf(parent.head.id))
-
-	a.mustRun("fsck")
-	var vm granted
-	a.await("the child is pinned again", func() (ok bool) {
-		vm, ok = j.pin(child.id, child.head)
-		return ok
-	})
-	a.mustRun("gc", "resume")
-	c.remove(parent.id)
-	a.fetchAfterCollection(vm, child)
-	a.judgeSinceTheForce(t)
-}
-
-// TestForcedStartThatLosesASeal forces one shard from a log that has a parent,
-// but not its publication. The operator gives up the orphans. The parent is then
-// published again, and a child that is made after all that must stay whole.
-func TestForcedStartThatLosesASeal(t *testing.T) {
-	a := &audit{}
-	a.start(t, local.Options{})
-	c, nodes := a.newChurn(), a.cluster.Nodes()
-	j := job{churn: c, holder: c.holders[0]}
-	var draft granted
-	var parent *link
-	a.await("the parent is uploaded", func() (ok bool) {
-		var contents []string
-		draft, parent, contents, ok = j.add(nil, 1)
-		j.upload(draft, contents)
-		return ok
-	})
-	publish := func() (s saved) {
-		a.await("the parent is published", func() (ok bool) { s, ok = j.save(parent, ""); return ok })
-		return s
-	}
-	// fork makes children until one is on a shard that will do, and returns the others too.
-	fork := func(willDo func(shard string) bool) (child saved, others []saved) {
-		a.await("a child is forwarded", func() (ok bool) {
-			if child, ok = j.extend(parent, 1); ok && !willDo(shardOf(child.head.id)) {
-				others, ok = append(others, child), false
-			}
-			return ok
-		})
-		return child, others
-	}
-	time.Sleep(time.Second) // for every replica to have the parent
-	nodes[0].Kill()
-	publish()
-	orphan, _ := fork(func(shard string) bool { return shard != shardOf(parent.id) })
-	a.forceFromFirstNode(shardOf(parent.id))
-
-	a.mustRun("fsck")
-	_, failure := a.command(nil, "gc", "resume")
-	t.Logf("gc resume said: %s", failure)
-	a.mustRun("gc", "resume", "--restored", "--yes")
-
-	again := publish()
-	child, others := fork(func(shard string) bool { return shard == shardOf(orphan.head.id) })
-	var vm granted
-	a.await("the new child is pinned", func() (ok bool) {
-		vm, ok = j.pin(child.id, child.head)
-		return ok
-	})
-	for _, s := range append(others, orphan, again) {
-		c.remove(s.id)
-	}
-	c.release(draft.Hold.ID)
-	a.fetchAfterCollection(vm, child)
-	a.judgeSinceTheForce(t)
-}
-
-// TestForcedStartThatLosesAHost forces shard 0 from a log that lacks a host's
-// registration. That host pins again, as it is told to. Its hold must outlast
-// the fence of another host, which registers after the resume.
-func TestForcedStartThatLosesAHost(t *testing.T) {
-	a := &audit{}
-	a.start(t, local.Options{})
-	c := a.newChurn()
-	time.Sleep(time.Second) // for every replica to have the templates
-	a.cluster.Nodes()[0].Kill()
-	j, s := job{churn: c, holder: a.register("forgotten", token())}, c.templates[0]
-	a.forceFromFirstNode("l0")
-
-	a.mustRun("fsck")
-	var vm granted
-	a.await("the host pins again", func() (ok bool) {
-		if vm, ok = j.pin(s.id, s.head); !ok { // it may be told to register again
-			j.holder = a.register("forgotten", token())
-		}
-		return ok
-	})
-	a.mustRun("gc", "resume")
-	other := a.register("newcomer", token())
-	t.Logf("the two hosts are %s and %s", j.holder, other)
-	a.must("FenceHost", fields{"holder": other}, nil) // not on record, where it would excuse the loss
-	c.remove(s.id)
-	a.fetchAfterCollection(vm, s)
-	a.judgeSinceTheForce(t)
-}
-
-// TestForcedStartThatLosesASilentHost has a holder that shard 0 has forgotten
-// send a heartbeat, and fall silent. The agent must still be run.
-func TestForcedStartThatLosesASilentHost(t *testing.T) {
-	a := startWatched(t, config.EngineRaft, 0)
-	var living []string
-	for i := range 6 { // so that the silent are few
-		living = append(living, a.register(fmt.Sprint("living", i), "1"))
-	}
-	time.Sleep(time.Second) // for every replica to have them
-	a.cluster.Nodes()[0].Kill()
-	forgotten := a.register("forgotten", "1")
-	a.forceFromFirstNode("l0")
-
-	a.mustRun("fsck")
-	a.call("Heartbeat", fields{"holder": forgotten}, nil) // it may be refused
-	a.mustRun("gc", "resume")
-	a.beat(a.register(dying, "1"))
-	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
-		if each(living, a.beat); time.Since(began) > time.Minute {
-			t.Fatal("the silent host was not fenced")
-		}
-	}
-	for _, e := range a.soFar().of("agent") {
-		if e.Name != dying {
-			t.Errorf("the agent was run for %s, of host %q", e.Holder, e.Name)
-		}
-	}
-}
-
-// forceFromFirstNode forces one shard from the first node, which is down and
-// behind, and forgets the references in the record.
-func (a *audit) forceFromFirstNode(shard string) {
-	nodes := a.cluster.Nodes()
-	nodes[1].Kill()
-	nodes[2].Kill()
-	a.local(nodes[0].Start())
-	a.await("force-start", func() bool {
-		_, failure := a.command(nil, "force-start", "--yes", "--shard", shard[1:])
-		return failure == ""
-	})
-	a.local(a.startAll(nil)) // so the other shards have all their disks
-	a.events = a.soFar().of("layer", "await", "call")
-}
-
-// judgeSinceTheForce leaves out the late retries whose first answers
-// forceFromFirstNode forgot, since there is nothing to compare them with.
-func (a *audit) judgeSinceTheForce(t *testing.T) {
-	r := a.soFar()
-	a.events = r.where(func(e event) bool {
-		return e.Op != "again" || slices.ContainsFunc(r.of("hold", "add", "save"), func(first event) bool { return first.Token == e.Token })
-	})
-	a.judge(t, "hold", "fetch")
-}
-
-// fetchAfterCollection reads a held chain, once the collector has had time to do its worst.
-func (a *audit) fetchAfterCollection(vm granted, s saved) {
-	time.Sleep(5 * time.Second)
-	for i, l := range s.head.chain() {
-		a.fetch(vm.Chain[i], l.sum)
-	}
 }

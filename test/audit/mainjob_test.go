@@ -23,19 +23,23 @@ func TestMainJob(t *testing.T) {
 		a.users.Go(a.breakNodesAndDisks)
 		a.users.Go(a.breakStore)
 	} else {
-		file, err := clusterfile.Load(*elsewhere)
-		if err != nil {
-			t.Fatal(err)
-		}
-		a.join(t, file, os.Getenv("TIDEMARK_CREDENTIAL"))
-		if len(list[holder](a, "ListHolders", "holders", fields{})) > 0 {
-			t.Fatal("the audit deletes all that it finds, so it needs a cluster that no host has used")
-		}
+		a.joinElsewhere(t)
 		a.raceForNames()
 		a.crashAgents("crashing1")
 		a.crashAgents("crashing2")
 	}
 	a.mainJob(t, a.newChurn())
+}
+
+func (a *audit) joinElsewhere(t *testing.T) {
+	file, err := clusterfile.Load(*elsewhere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.join(t, file, os.Getenv("TIDEMARK_CREDENTIAL"))
+	if len(list[holder](a, "ListHolders", "holders", fields{})) > 0 {
+		t.Fatal("the audit deletes all that it finds, so it needs a cluster that no host has used")
+	}
 }
 
 // mainJob churns, and then waits for the other users and the cluster's health.

@@ -21,6 +21,8 @@ type event struct {
 	Hold     string  `json:"hold,omitempty"`
 	// Old says that the token may have been below the horizon by the end.
 	Old bool `json:"old,omitempty"`
+	// Until is when a doubtful grant stops keeping its bytes.
+	Until time.Duration `json:"until,omitempty"`
 
 	Err  string   `json:"err,omitempty"`
 	Got  string   `json:"got,omitempty"`

@@ -16,7 +16,7 @@ var rules = []struct {
 }{
 	{"P1 saved", keptWhile("save")},
 	{"P2 held", keptWhile("hold", "add")},
-	{"P1 and P2 whole and right", asWanted("chain", "fetch", "wrong bytes")},
+	{"P1 and P2 whole and right", asWanted("chain", "fetch", "fetch in doubt", "wrong bytes")},
 	{"P3 protected or refused", condemnedStaysSo},
 	{"P3 same answer", retriesAgree},
 	{"P4 leaves first", leavesGoFirst},
@@ -46,7 +46,11 @@ var rules = []struct {
 	{"squash replaces", asWanted("squash")},
 	{"lazy reads are right", lazyReadsAreRight},
 	{"a restored catalog keeps what was before", restoreKeeps},
-	{"a forced shard deletes nothing", asWanted("forced")},
+	{"a forced shard waits, and then is well", asWanted("forced")},
+	{"lost references keep their bytes until the resume", lostReferencesKeepTheirBytes},
+	{"a forced start keeps the rest", stockIsRight},
+	{"all that is listed is whole", stockIsWhole},
+	{"no holder ID is given twice", holdersAreUnique},
 	{"nothing else fails", nothingElseFails},
 }
 
@@ -71,7 +75,9 @@ var allowed = map[string][]string{
 	"replay":  {"name_moved", "snapshot_deleted"},
 	"get":     {"not_found"},
 	"pin":     {"not_found"},
-	"delete":  {"snapshot_named"},
+	"delete":  {"snapshot_named", undone},
+	"release": {undone},
+	"fence":   {undone},
 	"lazy":    {"released"},
 	"push":    {interrupted},
 	"restore": {interrupted},

@@ -146,8 +146,19 @@ var lies = map[string]map[string]record{
 		"a lost hold":     inTurn(event{Op: "pinned", Name: "a"}, event{Op: "restored"}),
 		"a dangling name": inTurn(event{Op: "restored"}, event{Op: "listed name", Name: "x:1", Snapshot: "s"}),
 	},
-	"a forced shard deletes nothing": {"an object goes": inTurn(event{Op: "forced", Want: "0", Got: "1"})},
-	"slips are refused":              {"a misspelt parent makes a root": inTurn(event{Op: "misspelt", Want: "invalid_argument"})},
+	"a forced shard waits, and then is well": {"an object goes": inTurn(event{Op: "forced", Want: "0", Got: "1"})},
+	"lost references keep their bytes until the resume": {
+		"an ancestor goes": inTurn(aChild, event{Op: doubtful, Hold: "a", Got: "child", Until: time.Hour}, aLoss),
+	},
+	"a forced start keeps the rest": {
+		"a snapshot goes":    inTurn(aSave, event{Op: "stock"}),
+		"a hold goes":        inTurn(aHold, event{Op: "stock"}),
+		"a name goes":        inTurn(aSet, event{Op: "stock"}),
+		"a deletion is lost": inTurn(aDelete, event{Op: "stock", List: []string{"s"}}),
+	},
+	"all that is listed is whole": {"it returns without bytes": inTurn(aChild, aDelete, aLoss, event{Op: "stocked", Snapshot: "s", Got: "child"})},
+	"no holder ID is given twice": {"two hosts have one": inTurn(event{Op: "register", Holder: "h"}, event{Op: "register", Name: churned, Holder: "h"})},
+	"slips are refused":           {"a misspelt parent makes a root": inTurn(event{Op: "misspelt", Want: "invalid_argument"})},
 	"nothing else fails": {
 		"a pin meets a deletion": inTurn(event{Op: "pin", Err: "snapshot_deleted"}),
 		"a push gives up":        inTurn(event{Op: "push", Err: "exit status 7"}),

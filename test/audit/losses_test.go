@@ -1,0 +1,202 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// These rules check "What a forced start can lose", in docs/operations.md.
+//
+// A "loss" event lists the forced shards. What they acknowledged before its Start
+// is in the log that survives, and what they acknowledge after its End is new.
+
+const (
+	// undone is the Err of a release, a deletion or a fence that may be lost.
+	undone = "perhaps undone"
+	// doubtful is the Op of a grant that may be lost. Its bytes are promised until its Until.
+	doubtful = "doubtful grant"
+	// excused is the Op of any other answer that a loss explains.
+	excused = "excused"
+)
+
+// A loss knows what one forced start puts in doubt.
+type loss struct {
+	event
+	settled, resumed time.Duration
+	// shaky has the layers whose row or seal may be lost, and their descendants.
+	shaky map[string]bool
+}
+
+func newLoss(e event, r record) loss {
+	l := loss{event: e, settled: never, resumed: never, shaky: map[string]bool{}}
+	for _, step := range r.of("settled", "resume") {
+		if step.Start > l.End && step.Op == "settled" {
+			l.settled = min(l.settled, step.End)
+		} else if step.Start > l.End {
+			l.resumed = min(l.resumed, step.Start)
+		}
+	}
+	parent, safe := newLedger(r).parent, map[string]bool{}
+	for _, e := range grants(r, "hold", "save") {
+		for id := e.Got; e.End < l.Start && id != "" && !safe[id]; id = parent[id] {
+			safe[id] = true
+		}
+	}
+	for _, e := range r.of("layer") { // parents come first
+		l.shaky[e.Layer] = l.shaky[e.Name] || l.forced(e.Layer) && e.End < l.End && !safe[e.Layer]
+	}
+	return l
+}
+
+func (l loss) forced(id string) bool { return id != "" && slices.Contains(l.List, shardOf(id)[1:]) }
+
+func (l loss) during(e event) bool { return l.Start < e.End && e.End < l.End }
+
+// withDoubts marks the events that a forced start may have undone. All others are
+// judged as if there had been none.
+func withDoubts(r record) record {
+	r = slices.Clone(r)
+	for _, e := range r.of("loss") {
+		newLoss(e, r).mark(r)
+	}
+	return r
+}
+
+func (l loss) mark(r record) {
+	lost := map[string]bool{} // tokens, snapshots and names
+	for i, e := range r {
+		if e.End > l.Start && e.Err == "" && slices.Contains([]string{"hold", "add", "save"}, e.Op) {
+			if until, inDoubt := l.doubts(e); inDoubt {
+				r[i].Op, r[i].Until, lost[e.Token] = doubtful, until, true
+				lost[e.Snapshot] = lost[e.Snapshot] || e.Op == "save"
+			}
+		}
+		// It is not known on which shards these left their records.
+		if l.during(e) && (e.Op == "add" || e.Err != "" && (e.Op == "hold" || e.Op == "save")) {
+			lost[e.Token] = true
+		}
+		if e.Op == "set" && (lost[e.Snapshot] || l.during(e) && l.forced("s0")) {
+			lost[e.Name] = true
+		}
+	}
+	delete(lost, "")
+	for i, e := range r {
+		switch {
+		case e.Op == "release" || e.Op == "delete" && e.Err == "":
+			if l.during(e) && l.forced(e.Hold+e.Snapshot) {
+				r[i].Err = cmp.Or(e.Err, undone)
+			}
+		case e.Op == "fence":
+			if l.during(e) && l.Got == everyShard { // or some shard still has it
+				r[i].Err = cmp.Or(e.Err, undone)
+			}
+		case e.Op == "fetch":
+			if e.Err == "" && l.shaky[e.Layer] { // strays go in any order
+				r[i].Op = "fetch in doubt"
+			}
+		case l.explains(e, lost):
+			r[i], lost[e.Token] = event{Op: excused, Name: e.Op, Start: e.Start, End: e.End}, e.Token != ""
+			if e.Op == "set" {
+				lost["named "+e.Snapshot] = true
+			}
+		}
+	}
+}
+
+// everyShard is the Got of a loss that spares none.
+const everyShard = "every shard"
+
+func (l loss) doubts(grant event) (bytesUntil time.Duration, inDoubt bool) {
+	onForced := l.forced(grant.Got)
+	switch {
+	case onForced && l.during(grant), !onForced && l.shaky[grant.Got] && grant.End < l.settled:
+		return l.resumed, true
+	}
+	// A layer that has lost its seal is a draft again, and drafts need no object. Its publication is judged.
+	return 0, grant.Op == "add" && l.shaky[grant.Layer]
+}
+
+func (l loss) explains(e event, lost map[string]bool) bool {
+	switch e.Op {
+	case "set":
+		return lost[e.Name]
+	case "delete":
+		return e.Err == "snapshot_named" && lost["named "+e.Snapshot]
+	case "again":
+		return lost[e.Token]
+	case "state":
+		return e.End > l.Start && (l.shaky[e.Layer] || l.forced(e.Layer) && e.Start < l.settled)
+	case "why", "call": // asked about a hold that was lost meanwhile
+		return e.End > l.Start && e.Start < l.settled && (e.Op == "why" || strings.HasSuffix(e.Name, "/ExplainLayer"))
+	case "hold", "add", "save", "see":
+		switch e.Err {
+		case "layer_condemned":
+			return l.forced(e.Layer) && l.during(e) || l.shaky[e.Layer] && e.Start < l.settled
+		case "not_found", "snapshot_deleted", "layer_not_sealed":
+			return lost[e.Snapshot] || e.Snapshot == "" && l.shaky[e.Layer]
+		}
+	}
+	return false
+}
+
+func lostReferencesKeepTheirBytes(r record) record {
+	l := newLedger(r.where(func(e event) bool { return e.Err == missing || e.Op != "state" && e.Err == "" || e.Err == undone }))
+	return r.of(doubtful).where(func(e event) bool { return !e.Over && l.broken(e.Got) < min(l.until(e), e.Until) })
+}
+
+// stockIsRight requires each listing of all snapshots, holds and names to have
+// those that surely exist, and none that has surely ended.
+func stockIsRight(r record) (broken record) {
+	l, sets := newLedger(r), grants(r, "set")
+	removing := sets.where(func(e event) bool { return e.Snapshot == "" }).firsts(func(e event) (string, time.Duration) { return e.Name, e.Start })
+	for _, stock := range r.of("stock") {
+		has := map[string]bool{}
+		for _, id := range stock.List {
+			has[id] = true
+		}
+		broken = append(broken, grants(r, "hold", "add", "save", "set", "release", "delete").where(func(e event) bool {
+			switch id := cmp.Or(e.Hold, e.Snapshot); {
+			case e.End > stock.Start:
+				return false
+			case e.Op == "set":
+				return id == "" && has[e.Name] || id != "" && !has[e.Name] && removing.at(e.Name) > stock.End
+			case e.Op == "release" || e.Op == "delete":
+				return has[id]
+			default:
+				return !has[id] && l.until(e) > stock.End
+			}
+		})...)
+	}
+	return broken
+}
+
+// stockIsWhole covers what has returned too. It counts until it is ended again, or the next loss.
+func stockIsWhole(r record) record {
+	l, ends := newLedger(r), map[string]record{}
+	for _, e := range r.of("release", "delete", "fence", "loss") {
+		ends[e.Hold+e.Snapshot+e.Holder] = append(ends[e.Hold+e.Snapshot+e.Holder], e)
+	}
+	return r.of("stocked").where(func(e event) bool {
+		until := never
+		for _, end := range slices.Concat(ends[cmp.Or(e.Hold, e.Snapshot)], ends[e.Holder], ends[""]) {
+			if end.Op == "loss" {
+				end.Start = end.End
+			}
+			if end.End > e.Start {
+				until = min(until, end.Start)
+			}
+		}
+		return l.broken(e.Got) < until
+	})
+}
+
+// holdersAreUnique is for hosts that give a new boot ID each time.
+func holdersAreUnique(r record) record {
+	seen := map[string]bool{}
+	return r.of("register").where(func(e event) (twice bool) {
+		twice, seen[e.Holder] = seen[e.Holder] && strings.HasPrefix(e.Name, churned), true
+		return twice
+	})
+}
