@@ -133,6 +133,15 @@ func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
 func (f *forcing) finish(t *testing.T, work ...string) {
 	f.flush()
 	each(list[named](f.audit, "ListNames", "names", fields{}), func(n named) { f.point(n.Name, "") })
+	f.settle("every holder that has holds is listed", func() (unlisted string) {
+		listed := list[holder](f.audit, "ListHolders", "holders", fields{})
+		for _, e := range f.soFar().of("register") {
+			if !slices.ContainsFunc(listed, func(h holder) bool { return h.ID == e.Holder }) && f.holds(e.Holder) != nil {
+				unlisted += e.Holder + " "
+			}
+		}
+		return unlisted
+	})
 	f.dropAll("", churned)
 	f.settle("the bucket has no layer", f.unlikeBucket(nil))
 	f.settle("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))

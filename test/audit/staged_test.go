@@ -123,10 +123,10 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 		return ok && shardOf(s.id) != "s0"
 	})
 	bearers := map[string]bearer{}
+	for _, host := range []string{"old", "first", "first-newcomer", "second", "second-newcomer"} {
+		bearers[host] = f.issue(t, "host", host)
+	}
 	as := func(host, method string, req fields, reply any) (reason string) {
-		if bearers[host].https == nil {
-			bearers[host] = f.issue(t, "host", host)
-		}
 		f.until(func() bool {
 			reason = f.try(bearers[host].https, 5*time.Second, pick(f.nodes), method, req, reply)
 			return reason != noAnswer
@@ -147,7 +147,7 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 	}
 	lives := []event{boot("old")}
 	f.note(event{Op: "register", Holder: lives[0].Holder})
-	for _, host := range []string{"forgotten", "forgotten-too"} {
+	for _, host := range []string{"first", "second"} {
 		var lost event
 		f.lose("0", func() { lost = boot(host) })
 		f.note(event{Op: "register", Holder: lost.Holder})
@@ -170,8 +170,8 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 			f.expect("forced", "a forgotten holder keeps its hold", f.holds(h.ID), []string{lost.Hold})
 			f.note(event{Op: "fence", Holder: lost.Holder})
 			f.must("FenceHost", fields{"holder": h.ID}, nil)
+			f.await("its hold ends", func() bool { return f.holds(lost.Holder) == nil })
 		}
-		f.await("its hold ends", func() bool { return f.holds(lost.Holder) == nil })
 	}
 	f.remove(s.id)
 	f.collect()
