@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
@@ -100,7 +101,7 @@ func TestForcedStartElsewhere(t *testing.T) {
 
 func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 	a := &audit{storms: 4*time.Minute + *duration}
-	a.start(t, local.Options{Secure: secure})
+	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) { c.Collector.TokenWindow = *window }})
 	a.forcing(t, func(f *forcing) {
 		time.Sleep(8 * time.Second)
 		operate(f)
@@ -120,6 +121,10 @@ func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
 	a.users.Go(func() { operate(f); a.done.Store(true) })
 	for range 3 {
 		a.repeat(150*time.Millisecond, f.name)
+	}
+	for range 4 {
+		var head *link
+		a.repeat(0, func() { head = f.breed(head) })
 	}
 	f.run(func() bool { return !a.done.Load() && a.ctx.Err() == nil })
 	a.users.Wait()
@@ -164,6 +169,31 @@ func (f *forcing) name() {
 			f.remove(s.id)
 		}
 	})
+}
+
+// breed makes a parent that is a draft for a while, and then popular. It returns a child
+// on another shard to go on from, so that new chains cross shards many times.
+func (f *forcing) breed(from *link) (next *link) {
+	j := job{churn: f.churn, holder: choose(f.churn, &f.holders)}
+	draft, parent, contents, ok := j.add(from, 1)
+	if !ok {
+		return nil
+	}
+	defer j.release(draft.Hold.ID)
+	j.upload(draft, contents)
+	time.Sleep(rand.N(2 * time.Second))
+	s, ok := j.save(parent, "")
+	for i := 0; ok && i < 14; i++ {
+		if child, made := j.extend(parent, 1); made {
+			if f.keep(child); shardOf(child.id)[1:] != shardOf(parent.id)[1:] && len(parent.chain()) < 24 {
+				next = child.head
+			}
+		}
+	}
+	if ok {
+		f.keep(s)
+	}
+	return next
 }
 
 func (f *forcing) shuffled() []*local.Process {
@@ -252,6 +282,10 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 		f.must("AdminService/GetCollector", fields{"shard": shard}, nil)
 		if slices.Contains(forced, shard) {
 			f.expect("forced", "an unsettled shard decides no pin", f.probe(shard, holder), noAnswer)
+			n, _ := strconv.Atoi(shard)
+			req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
+			f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
+			f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
 			f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
 		} else {
 			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
