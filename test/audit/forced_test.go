@@ -138,12 +138,15 @@ func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
 func (f *forcing) finish(t *testing.T, work ...string) {
 	f.flush()
 	each(list[named](f.audit, "ListNames", "names", fields{}), func(n named) { f.point(n.Name, "") })
-	f.settle("every holder that has holds is listed", func() (unlisted string) {
-		listed := list[holder](f.audit, "ListHolders", "holders", fields{})
-		for _, e := range f.soFar().of("register") {
-			if !slices.ContainsFunc(listed, func(h holder) bool { return h.ID == e.Holder }) && f.holds(e.Holder) != nil {
-				unlisted += e.Holder + " "
+	f.settle("every hold has a holder that is listed", func() (unlisted string) {
+		listed := map[string]bool{} // a forgotten holder may be listed under another ID
+		for _, h := range list[holder](f.audit, "ListHolders", "holders", fields{}) {
+			for _, id := range f.holds(h.ID) {
+				listed[id] = true
 			}
+		}
+		for _, e := range f.soFar().of("register") {
+			unlisted += strings.Join(slices.DeleteFunc(f.holds(e.Holder), func(id string) bool { return listed[id] }), " ")
 		}
 		return unlisted
 	})
