@@ -113,6 +113,34 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 	f.finish(t, doubtful)
 }
 
+// TestForcedStartAndNewShards forces shard 0 from a log that lacks a whole shard, whose
+// child must keep its parent. A holder that was forgotten too then holds only on a later shard.
+func TestForcedStartAndNewShards(t *testing.T) {
+	f, j := staged(t, local.Options{Configure: func(i int, c *config.Node) { c.Shards = max(3, i+1) }})
+	on := func(shard string) func(string) bool { return func(s string) bool { return s == shard } }
+	grow := func(shards int) {
+		_, err := f.cluster.AddNode()
+		f.local(err)
+		f.await("a shard is added", func() bool { return len(f.status().Shards) == shards })
+	}
+	parent, child, forgotten := j.forkUntil(nil, on("l0")), saved{}, job{churn: f.churn}
+	f.lose("0", func() {
+		grow(4)
+		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
+	})
+	f.recover()
+	f.dropAll("", "none") // the holds that the operator took
+	f.remove(parent.id)
+	f.collect()
+	f.askWhoKeeps(parent.head.id, []string{child.id})
+
+	grow(5)
+	j.holder = f.register("newcomer", "1")
+	s := j.forkUntil(nil, on("l4"))
+	f.await("the forgotten holder pins", func() (ok bool) { _, ok = forgotten.pin(s.id, s.head); return ok })
+	f.finish(t)
+}
+
 // TestForcedStartThatLosesAHost forces shard 0, twice, from logs that lack a host's
 // registration. Hosts have credentials of their own.
 func TestForcedStartThatLosesAHost(t *testing.T) {
