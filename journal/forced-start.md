@@ -67,6 +67,7 @@ The model also showed that two of my rules were not needed, and they went.
 A reviewer then looked where neither can, and found two ways to lose data with **mixed versions**. An older node's empty answer counted as a pass,
 and a shard that was forced under the old rules and then upgraded was never settled. Both now have tests. In a real run, healthy shards also went on
 forwarding children to the one that was settling, so a tenth of their adds under a popular parent were refused. It now reports itself as full.
+The outside audit found one leak: a shard that was added later never told shard 0 of its holders. No model has a shard that joins afterwards.
 
 ## How long it takes
 

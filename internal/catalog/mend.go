@@ -32,9 +32,7 @@ func (tx *Tx) Mend(from []byte, limit int) (page MendPage) {
 	if len(from) == 0 {
 		from = in(mended[0])
 	}
-	if tx.State.Recovery.Stamp == 0 {
-		tx.restamp() // from now on it looks for the holds of forgotten links and holders
-	}
+	tx.NoteGoingBack()
 	table := from[0]
 	var keys []key
 	if table != tableHold || tx.State.Recovery.Unsettled() { // or no layer is lost

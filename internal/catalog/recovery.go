@@ -63,6 +63,9 @@ func (r *Recovery) fields(c *codec) {
 	}
 }
 
+// GoneBack reports whether any shard ever has, so that links and holders may be forgotten.
+func (r Recovery) GoneBack() bool { return r.Stamp != 0 }
+
 // Unsettled reports whether the shard may still disagree with others, or with the bucket.
 func (r Recovery) Unsettled() bool { return r.phase == unwalked || r.phase == walked }
 
@@ -122,6 +125,13 @@ func (tx *Tx) unsettle(p phase, pause string) {
 }
 
 func (tx *Tx) restamp() { tx.State.Recovery.Stamp, tx.State.version = tx.newSerial(), settlingFormat }
+
+// NoteGoingBack takes the news that some shard has gone back in time.
+func (tx *Tx) NoteGoingBack() {
+	if !tx.State.Recovery.GoneBack() {
+		tx.restamp()
+	}
+}
 
 // Walked notes that ReportLost has been told of every missing object.
 func (tx *Tx) Walked() {

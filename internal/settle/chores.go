@@ -79,7 +79,7 @@ type gleaner struct {
 
 func (g *gleaner) step(ctx context.Context) (time.Duration, error) {
 	view := g.Arbiter.Committed()
-	if view.State().Recovery.Stamp == 0 {
+	if !view.State().Recovery.GoneBack() {
 		return idleRest, view.Err()
 	}
 	if holds := view.LinkHolds(g.afterLink, g.Batch); len(holds) > 0 && view.Err() == nil {

@@ -33,7 +33,11 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 			return err
 		}
 		if len(page.Fenced) == 0 {
-			return s.do(ctx, func(tx *catalog.Tx) { tx.Join(string(page.Secret), int(page.Shards), page.HorizonUnixMs) })
+			return s.do(ctx, func(tx *catalog.Tx) {
+				if tx.Join(string(page.Secret), int(page.Shards), page.HorizonUnixMs); page.GoneBack {
+					tx.NoteGoingBack()
+				}
+			})
 		}
 		if err := s.do(ctx, func(tx *catalog.Tx) {
 			for _, holder := range page.Fenced {
@@ -55,7 +59,7 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 		tx.ListShard(ids.Shard(req.Shard))
 		return &api.JoinShardResponse{
 			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon,
-			Fenced: tx.Fenced(req.AfterHolder, maxPage),
+			Fenced: tx.Fenced(req.AfterHolder, maxPage), GoneBack: tx.State.Recovery.GoneBack(),
 		}, nil
 	})
 }
