@@ -134,9 +134,10 @@ away, and undo the very commit that the message rests on (`trap.go`). Two of the
 |---|---|---|
 | 12094, of the first version | A draft of `settle` | The answer that a link's parent had gone was delayed. The parent's shard was forced again, to the branch that had it, and all settled. Then the answer dropped promised holds. Now a shard mends one page at a time (`answersOutOfOrder`). |
 | 1946, of the first version | The simulation | It waited for `fsck` to end before it set the clocks right, and under a clock far behind a link's new tokens were born expired. `fsck` no longer runs rounds after a forced start, and is not simulated. |
-| 37536, at 7eb7e6e | The first walk; **open** | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compares only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Asking the store about each layer would find it, while grants wait. |
+| 37536, at 7eb7e6e | The first walk | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compared only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Now the walk asks the store about each object that is newer than the horizon (`sizesTrusted`). The simulated store has a right clock. |
 
-Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first. Restores, heartbeats and the listing of forgotten holders are not simulated.
+Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. With its fix (da45f5d) it passes, and so do the 70,000 from 100,001 on.
+Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
 ## What it leaves out
 
