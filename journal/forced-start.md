@@ -90,4 +90,5 @@ Filler has no object to list, so a million real layers will take longer. A catal
 
 - A DELETE that an old replica sent can land after the walk. That raises the alarm, as any lost object does.
 - Serials rest on the clock here: one that is set back to before the lost commits can issue a key again.
+- The walk trusts the times in the store's listing. S3 dates a multipart object from the start of its upload, so a wrong one that was begun a whole token window before the loss would pass.
 - A forgotten holder has no host's name, so an operator must find out whose it was before fencing it.

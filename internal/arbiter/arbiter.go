@@ -26,7 +26,8 @@ var ErrEnded = errors.New("the shard is changing its arbiter")
 // An Arbiter is one epoch of a shard, as its users see it.
 type Arbiter interface {
 	// Do runs a decision in the shard's order, and waits for its commit. After
-	// an error the outcome is unknown, and decide may still be running.
+	// an error the outcome is unknown, and decide may still be running. But
+	// it never runs after a later call of the same priority.
 	Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error
 
 	// Committed returns a view outside the order.
