@@ -120,7 +120,7 @@ type ReplicaStatus struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`  // opening, waiting, damaged or running
 	Why           string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`      // it does not run
-	Ready         bool                   `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"` // it runs, and keeps up
+	Ready         bool                   `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"` // it runs, keeps up and has a vote
 	Lag           int64                  `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`     // commits that another replica has reported, and this one lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -18,8 +19,9 @@ func init() {
 minutes. It exits with 5 if it finds a problem. A shard that has lost an object
 also stops deleting, until gc resume. Strays are no problem: they are removed.
 
-After a restore or force-start it first settles the shards, which until then
-grant nothing, and says what that has dropped.`,
+After a restore it first settles the shards, which until then grant nothing.
+After force-start they settle by themselves, and it waits for that. Either way
+it says what was dropped because it was no longer whole.`,
 		Example: `  tidemark fsck
   tidemark fsck --json | jq -r '.problems[]'`,
 		Args: cobra.NoArgs,
@@ -58,8 +60,9 @@ func settleIfNeeded(ctx context.Context, cmd *cobra.Command, r *remote) error {
 		return fmt.Errorf("settling the catalog, in case it was restored or forced: %w", err)
 	}
 	for shard, s := range settled.Shards {
-		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, without %d layers, %d snapshots, %d holds and %d names that were not whole\n",
-			shard, s.Layers, s.Snapshots, s.Holds, s.Names)
+		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, and dropped %s, %s, %s and %s\n", shard,
+			english.Plural(int(s.Layers), "layer", ""), english.Plural(int(s.Snapshots), "snapshot", ""),
+			english.Plural(int(s.Holds), "hold", ""), english.Plural(int(s.Names), "name", ""))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -64,8 +65,12 @@ func (r *remote) printKeepers(tree *api.ExplainLayerResponse) {
 		r.row(row...)
 	}
 	if slices.ContainsFunc(tree.Relatives, (*api.Relative).GetMore) {
-		r.row(fmt.Sprintf("There is more: this is from only %d layers of its family.", len(tree.Relatives)))
+		r.row(fmt.Sprintf("There is more: this is from only %s of its family.", english.Plural(len(tree.Relatives), "layer", "")))
 	} else if len(rows) == 0 {
-		r.row(fmt.Sprintf("No snapshot or hold keeps %s. It waits for the collector, with %d descendants that go first; see tidemark status.", tree.Layer, len(tree.Relatives)-1))
+		waits := "It waits for the collector"
+		if n := len(tree.Relatives) - 1; n > 0 {
+			waits += ", behind " + english.Plural(n, "descendant", "")
+		}
+		r.row(fmt.Sprintf("No snapshot or hold keeps %s. %s; see tidemark status.", tree.Layer, waits))
 	}
 }

@@ -10,8 +10,8 @@
 // protects its chain, and every decision looks at one layer.
 //
 // Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
-// keys.go draws the schema. Comments cite the invariants of ARCHITECTURE.md
-// as I1 to I12.
+// recovery.go and mend.go matter only after a restore or a forced start. keys.go
+// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I12.
 package catalog
 
 import "errors"

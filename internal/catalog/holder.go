@@ -64,7 +64,7 @@ func (tx *Tx) putHolder(h Holder) {
 
 // Holder numbers come in blocks, and each block after the first is claimed in the
 // bucket before it is used. So no loss of commits can give two hosts one number,
-// which would let the fence of either end the holds of both.
+// which would let the fence of either end the holds of both (I12).
 const holderBlock = 1 << 16
 
 // NextBlock returns the lowest block that shard 0 could take, and whether it needs one.

@@ -32,7 +32,7 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	sink{to, prometheus.Labels{"version": node.Version}}.gauge("build_info", "Always 1.", 1)
 	for _, r := range node.Replicas {
 		s := shardSink(to, int(r.Shard))
-		s.gauge("replica_ready", "1 if this node's replica runs and keeps up.", oneIf(r.Ready))
+		s.gauge("replica_ready", "1 if this node's replica runs, keeps up and has a vote.", oneIf(r.Ready))
 		s.gauge("replica_lag_commits", "Commits that another replica has reported, and this node's lacks.", float64(r.Lag))
 	}
 	var wg sync.WaitGroup

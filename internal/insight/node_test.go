@@ -22,3 +22,13 @@ func TestAReplicaWithNoLeaderIsNotSaidToCatchUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaWithNoVoteIsNotReady(t *testing.T) {
+	for _, learner := range []bool{true, false} {
+		hosted := map[ids.Shard]cluster.Replica{0: {State: cluster.Running, Ready: true, Learner: learner}}
+		view := cluster.View{Nodes: map[string]cluster.Node{"self": {Live: true, Report: cluster.Report{Hosted: hosted}}}}
+		if r := replicas(view, "self")[0]; r.Ready == learner {
+			t.Errorf("whether it lacks a vote is %v, and its status is %v", learner, r)
+		}
+	}
+}

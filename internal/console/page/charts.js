@@ -1,5 +1,7 @@
 import { byID, bytes, count, duration, el, number, total } from "./common.js";
 
+const inLayers = (n) => `in ${count(n)} ${n === 1 ? "layer" : "layers"}`;
+
 // The charts show the last 15 minutes that the page has been open.
 const span = 15 * 60_000;
 let samples = [];
@@ -10,8 +12,8 @@ export function addSample({ nodes = [], shards = [] }) {
   const sum = (field) => (shards.every((s) => s.collector) ? total(shards, (s) => s.collector[field]) : null);
   const now = { at: Date.now(), live: sum("bytes"), reclaimed: sum("deletedBytes"), latency: p99(recentGrants(nodes)) };
   samples = [...samples.filter((s) => s.at > now.at - span), now];
-  chart("live", bytes, now.live === null ? "" : `in ${count(sum("layers"))} layers`);
-  chart("reclaimed", bytes, now.reclaimed === null ? "" : `in ${count(sum("deletedLayers"))} layers`);
+  chart("live", bytes, now.live === null ? "" : inLayers(sum("layers")));
+  chart("reclaimed", bytes, now.reclaimed === null ? "" : inLayers(sum("deletedLayers")));
   chart("latency", duration, now.latency === null ? "no grants just now" : "promised: under 50 ms");
 }
 
