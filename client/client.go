@@ -164,7 +164,7 @@ func (c *Client) Close(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.owed > 0 {
-		return fmt.Errorf("%d requests are not settled, and may have left holds; list the holder's holds and release them: %w", c.owed, ctx.Err())
+		return fmt.Errorf("unanswered requests (%d) may have left holds; list the holder's holds and release them: %w", c.owed, ctx.Err())
 	}
 	return nil
 }

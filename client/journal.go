@@ -113,7 +113,7 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 		}
 	}
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
-		return kept, fmt.Errorf("%d requests in the journal are not settled: %w", len(j.inherited), failures[i])
+		return kept, fmt.Errorf("requests in the journal (%d) have no final answer yet: %w", len(j.inherited), failures[i])
 	}
 	return kept, nil
 }

@@ -92,4 +92,5 @@ second pin, no second stamp, the old secret, no fence driven, links' holds kept,
 only. It caught all seven. The churn test caught only the kept holds, so it is the weaker of the two.
 
 Since b641d43 [forced starts](forced-start.md) share this settling, and it no longer reads every reference in each round.
+The shards now pass one after another, a stamp has replaced the counts, and an unsettled shard refuses replays too. The times above are from before that.
 The simulation and the models cover it for forced starts, and still know nothing of loading a backup.

@@ -78,7 +78,9 @@ of its era, and writes it together with the pause if it is missing. A shard that
 binary pauses once more after the upgrade. `TestAForcedStartPausesWhateverFollows` has the cases.
 
 The other alarm, for replicas that differ, waited for the bucket too and was not seen by condemning. Both are
-fixed. It is still in memory until its pause commits. Losing it then only puts off the discovery to the next pass.
+fixed, and since 416c348 a replica notes it on disk, so that it outlives a restart.
+
+A pause alone proved too little: a forced shard now also [settles](forced-start.md) before it grants.
 
 ## Evidence
 

@@ -98,7 +98,7 @@ func (tx *Tx) Relink(pin LinkPin) {
 }
 
 // Orphan takes the news that a link's parent has gone. Its children go too, and
-// the shard grants nothing meanwhile.
+// the shard grants nothing meanwhile (I10, I12).
 func (tx *Tx) Orphan(pin LinkPin) {
 	link, current := tx.linkOf(pin)
 	if !current {
@@ -112,12 +112,13 @@ func (tx *Tx) Orphan(pin LinkPin) {
 	}
 }
 
+// lose queues a layer or link, for the pass to drop what rests on it.
 func (tx *Tx) lose(serial uint64) {
 	tx.mark(in(tableLost).serial(serial))
 	tx.restamp()
 }
 
-// drop takes a layer out of its family. If it has an object, that is now a stray.
+// drop takes a layer out of its family. If it has an object, that is now a stray (I6).
 func (tx *Tx) drop(l Layer) {
 	if l.keeps != 0 {
 		tx.remove(childKey(l.keeps, l.ID.Serial))
@@ -159,6 +160,7 @@ func (tx *Tx) dropKeepers(lost uint64, limit int, page *MendPage) int {
 	return len(keys)
 }
 
+// mendHold ends a hold whose layer is no longer usable (I3).
 func (tx *Tx) mendHold(id ids.Hold) {
 	h, r := Hold{ID: id}, &tx.State.Recovery
 	tx.get(holdKey(id), &h)

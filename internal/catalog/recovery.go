@@ -113,6 +113,7 @@ func (tx *Tx) EnterEra(era uint64) {
 	}
 }
 
+// unsettle stops grants and deletion. A restore that is under way stays the cause.
 func (tx *Tx) unsettle(p phase, pause string) {
 	s, r := tx.State, &tx.State.Recovery
 	r.Forced, r.phase = r.Forced || !r.UnderWay(), p
@@ -184,7 +185,7 @@ func (tx *Tx) PresentPin(parent ids.Layer) (pin LinkPin, says bool) {
 }
 
 // Supersede releases a link's hold if its shard has no such link, or if the link
-// has a hold under another token. Nothing else would ever release it.
+// has a hold under another token. Nothing else would ever release it (I10).
 func (tx *Tx) Supersede(old LinkHold, present LinkPin) {
 	if present.Token != (ids.Token{}) {
 		if hold, err := tx.PinForLink(present); err != nil || hold.Released || hold.ID == old.ID {
