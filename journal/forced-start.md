@@ -69,6 +69,13 @@ and a shard that was forced under the old rules and then upgraded was never sett
 forwarding children to the one that was settling, so a tenth of their adds under a popular parent were refused. It now reports itself as full.
 The outside audit found one leak: a shard that was added later never told shard 0 of its holders. No model has a shard that joins afterwards.
 
+A second reviewer found three more, each with a test:
+
+- **A restore could never settle.** The walk asked the store about each stray in turn, and a page could have 32,000. As a chore it has a minute for a page, and then
+  begins it again. Now the first walk leaves strays alone, and the pages of later ones have 128 at most. The simulation has no such limit, and the local store is too quick.
+- A shard that was forced **and resumed** under the old rules could have links with no hold, which only those rules knew to doubt. An upgrade now settles it.
+- A restore took a backup of any format for its own.
+
 ## How long it takes
 
 One run, at 55fadf6: five nodes and the store on 8 cores of a busy machine, with all data in memory. Four shards had a million layers

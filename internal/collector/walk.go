@@ -19,11 +19,16 @@ type walk struct {
 	*Collector
 	after, through uint64
 	doubtFrom      int64 // objects that were written from then on are verified one by one
+	ignoreStrays   bool
 	spreads        [ids.Spreads]struct {
 		listed []store.Listed
 		ended  bool
 	}
 }
+
+// maxRowless is how many objects with no row a page may have. Each costs a
+// request, and a page that runs out of time starts again.
+const maxRowless = 128
 
 // findings are those of one page.
 type findings struct {
@@ -39,6 +44,7 @@ func newWalk(c *Collector, after uint64, state catalog.State) *walk {
 	if !state.Recovery.Walked() {
 		// In the lost commits a layer may have been deleted, and a late PUT have put other bytes there.
 		w.doubtFrom = state.Horizon
+		w.ignoreStrays = true // grants are waiting, and a paused shard adopts none
 	}
 	return w
 }
@@ -57,6 +63,10 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	if last != 0 {
 		bound = min(bound, last)
 	}
+	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State == catalog.Deleted })
+	if !w.ignoreStrays {
+		bound = w.shorten(bound, layers)
+	}
 	objects := map[uint64]store.Listed{}
 	var used [ids.Spreads]int
 	for i, spread := range w.spreads {
@@ -64,7 +74,7 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 			objects[spread.listed[used[i]].ID.Serial] = spread.listed[used[i]]
 		}
 	}
-	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.ID.Serial > bound || l.State == catalog.Deleted })
+	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.ID.Serial > bound })
 	found, err := w.compare(ctx, layers, objects)
 	if err != nil {
 		return findings{}, err
@@ -74,6 +84,28 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	}
 	w.after, found.last = bound, bound == w.through
 	return found, nil
+}
+
+// shorten ends a page early if it has too many objects that none of its layers has.
+func (w *walk) shorten(bound uint64, layers []catalog.Layer) uint64 {
+	hasRow := make(map[uint64]bool, len(layers))
+	for _, l := range layers {
+		hasRow[l.ID.Serial] = true
+	}
+	var rowless []uint64
+	for _, spread := range w.spreads {
+		for _, o := range spread.listed {
+			if o.ID.Serial > bound {
+				break
+			} else if !hasRow[o.ID.Serial] {
+				rowless = append(rowless, o.ID.Serial)
+			}
+		}
+	}
+	if slices.Sort(rowless); len(rowless) > maxRowless {
+		return rowless[maxRowless-1]
+	}
+	return bound
 }
 
 // list refills the listings, and returns the serial that all have reached.
@@ -107,6 +139,9 @@ func (w *walk) compare(ctx context.Context, layers []catalog.Layer, objects map[
 		} else if l.State == catalog.Sealed && (!listed || o.Size != l.Spec.Size || o.Written >= w.doubtFrom) {
 			doubtful = append(doubtful, l)
 		}
+	}
+	if w.ignoreStrays {
+		clear(objects)
 	}
 	for _, serial := range slices.Sorted(maps.Keys(objects)) {
 		// Most of these were simply deleted after they were listed.
