@@ -179,3 +179,13 @@ func TestAShardYoungerThanTheBackupIsPausedIfItHasObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOfALaterFormatIsRefused(t *testing.T) {
+	b, _ := backUpHosts(t)
+	m, err := ReadManifest(t.Context(), b, testID, 0)
+	must(t, errors.Join(err, catalog.ImportState(&engine.Batch{}, m.State, 1)))
+	m.State[0] = 100 // the format comes first
+	if catalog.ImportState(&engine.Batch{}, m.State, 1) == nil {
+		t.Error("it was taken for one that this binary can read")
+	}
+}

@@ -44,7 +44,7 @@ func (v *View) HasRow(k []byte) bool { return v.has(k) }
 // ImportState ends an import. The shard starts paused and unsettled.
 func ImportState(batch *engine.Batch, stored []byte, generation int) error {
 	var s State
-	if !decode(stored, &s) {
+	if !decode(stored, &s) || !s.readable() {
 		return errors.New("this binary cannot read the backup; run the version that wrote it")
 	}
 	// Holder numbers that were issued after the backup will be issued again. A

@@ -16,7 +16,7 @@ import (
 // that their churn never makes the engine rewrite the big tables.
 const (
 	tableState = 'm' // → State
-	tableEra   = 'E' // number of a forced start that has unsettled the shard → the same
+	tableEra   = 'E' // number of a forced start that has unsettled the shard
 
 	tableLayer    = 'l' // serial → Layer, which may be a link
 	tableSnapshot = 's' // serial → Snapshot

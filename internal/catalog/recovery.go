@@ -98,10 +98,11 @@ func (s *State) WhyPaused() string {
 // of them outlives any crash, so whichever arbiter first commits does it.
 func (tx *Tx) EnterEra(era uint64) {
 	k, s := in(tableEra).serial(era), tx.State
-	if entered, _ := tx.raw(k); era == 0 || len(entered) > 0 { // format 4 left it empty until the resume
+	// Format 4 entered eras without settling, and left links that have no hold.
+	if era == 0 || tx.has(k) && s.version >= settlingFormat {
 		return
 	}
-	tx.put(k, &pointer{era})
+	tx.mark(k)
 	tx.unsettle(unwalked, forcedPause)
 	s.Recovery.before, s.Reconcile.After = s.nextSerial, 0
 	if tx.shard == 0 {

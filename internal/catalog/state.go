@@ -53,6 +53,8 @@ type Counts struct {
 	Snapshots, Holds, Links     int64
 }
 
+func (s *State) readable() bool { return oldestFormat <= s.version && s.version <= settlingFormat }
+
 func (s *State) fields(c *codec) {
 	number(c, &s.version)
 	recovered := s.Recovery != Recovery{}
@@ -113,7 +115,7 @@ func (v *View) State() (s State) {
 	if !found {
 		return s
 	}
-	if ok := decode(data, &s); s.version < oldestFormat || s.version > settlingFormat {
+	if ok := decode(data, &s); !s.readable() {
 		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, settlingFormat))
 	} else if !ok {
 		v.damaged(in(tableState))

@@ -406,6 +406,23 @@ func TestAnUpgradeBetweenForceAndResumeSettles(t *testing.T) {
 	}
 }
 
+// Format 4 resumed with revived links, and had each show its hold before it took a child.
+func TestAnUpgradeAfterAResumeSettlesTheRevivedLinks(t *testing.T) {
+	p := newPair(t)
+	parent := p.parent()
+	must(p.child(parent))
+	hold := p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0]
+	must(p.shards[0].ReleaseLink(t.Context(), &api.ReleaseRequest{Hold: hold.ID.String()})) // in the lost commits
+	var batch engine.Batch
+	batch.Add(engine.Put, []byte("E\x00\x00\x00\x00\x00\x00\x00\x01"), []byte{1}) // how format 4 resumed in era 1
+	must(0, p.rows[1].Commit(engine.Guard{Epoch: must(p.rows[1].Begin(t.Context()))}, &batch)())
+	p.start(1, p.rows[1], 1)
+	p.settle()
+	if must(p.child(parent)); p.collect() > 0 {
+		t.Error("the parent was condemned under a new child")
+	}
+}
+
 func TestNothingIsForwardedToAnUnsettledShard(t *testing.T) {
 	p := newPair(t)
 	p.remember(1)()
