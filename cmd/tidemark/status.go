@@ -82,7 +82,7 @@ func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
 			troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s", id, c.Paused))
 		}
 		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
-		r.row(id, s.Leader, c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
+		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
 	}
 	return troubles
 }

@@ -67,7 +67,7 @@ func FuzzReads(f *testing.F) {
 		view().Trace(1, Garbage{})
 		view().Layers(0, 10)
 		view().AuditPage(nil, 10)
-		view().Unsettled(ids.Token{}, 10)
+		view().OldForwards(ids.Token{}, 10)
 		view().Names(ids.Snapshot{}, "", "", 10)
 		view().Names(ids.Snapshot{Serial: 1}, "", "", 10)
 		view().Snapshots(Query{Limit: 10})

@@ -30,9 +30,9 @@ const (
 	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot
 	tableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 
-	tableToken     = 't' // token → record
-	tableUnsettled = 'w' // forwarded token below the horizon → shard
-	tableTombstone = 'x' // horizon at which to forget, serial → the rows to forget
+	tableToken      = 't' // token → record
+	tableOldForward = 'w' // forwarded token below the horizon → shard
+	tableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
 
 	tableProposed  = 'p' // place → queued
 	tableCondemned = 'd' // place → queued

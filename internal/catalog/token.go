@@ -144,7 +144,7 @@ func (tx *Tx) AdvanceHorizon() {
 
 // ExpireTokens drops up to limit records below the horizon, and reports
 // whether there may be more. It passes each record once. One whose hold or
-// snapshot still lives is left for retire, and a forward for Settle.
+// snapshot still lives is left for retire, and a forward for SettleForward.
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	type entry struct {
 		token ids.Token
@@ -161,7 +161,7 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	for _, e := range old {
 		tx.State.expiredTo = e.token
 		if e.outcome == forwarded {
-			tx.put(in(tableUnsettled).token(e.token), &pointer{uint64(e.shard)})
+			tx.put(in(tableOldForward).token(e.token), &pointer{uint64(e.shard)})
 		} else if !tx.lives(e.record) {
 			tx.remove(tokenKey(e.token))
 		}
@@ -195,10 +195,10 @@ type Forward struct {
 	To    ids.Shard
 }
 
-// Unsettled lists the forwards below the horizon whose records are still kept.
-func (v *View) Unsettled(after ids.Token, limit int) []Forward {
+// OldForwards lists the forwards below the horizon whose records are still kept.
+func (v *View) OldForwards(after ids.Token, limit int) []Forward {
 	var found []Forward
-	v.scan(in(tableUnsettled).token(after).tag(0), in(tableUnsettled).end(), limit, func(k key, data []byte) {
+	v.scan(in(tableOldForward).token(after).tag(0), in(tableOldForward).end(), limit, func(k key, data []byte) {
 		var to pointer
 		v.decode(k, data, &to)
 		found = append(found, Forward{k.tokenAt(1), ids.Shard(to.to)})
@@ -206,14 +206,14 @@ func (v *View) Unsettled(after ids.Token, limit int) []Forward {
 	return found
 }
 
-// Settled reports whether a token has no record here, and can never get one.
-func (tx *Tx) Settled(token ids.Token) bool {
+// ForwardSettled reports whether a token has no record here, and can never get one.
+func (tx *Tx) ForwardSettled(token ids.Token) bool {
 	return token.UnixMilli() < tx.State.Horizon && !tx.has(tokenKey(token))
 }
 
-// Settle drops the record of a forward that its other shard calls settled.
-func (tx *Tx) Settle(token ids.Token) {
-	if k := in(tableUnsettled).token(token); tx.has(k) {
+// SettleForward drops the record of a forward that its other shard calls settled.
+func (tx *Tx) SettleForward(token ids.Token) {
+	if k := in(tableOldForward).token(token); tx.has(k) {
 		tx.remove(k)
 		tx.remove(tokenKey(token))
 	}

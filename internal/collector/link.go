@@ -71,7 +71,7 @@ type settle struct {
 
 func (s *settle) step(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	forwards := view.Unsettled(s.after, s.Sizes.Batch)
+	forwards := view.OldForwards(s.after, s.Sizes.Batch)
 	if len(forwards) == 0 || view.Err() != nil {
 		s.after = ids.Token{}
 		return max(s.Config.TokenWindow/10, slowRest), view.Err()
@@ -89,7 +89,7 @@ func (s *settle) step(ctx context.Context) (time.Duration, error) {
 	}
 	return 0, s.do(ctx, func(tx *catalog.Tx) {
 		for _, token := range settled {
-			tx.Settle(ids.Token(token))
+			tx.SettleForward(ids.Token(token))
 		}
 	})
 }

@@ -87,7 +87,7 @@ func (s *Shard) SettleForwards(ctx context.Context, req *api.SettleForwardsReque
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleForwardsResponse, error) {
 		reply := &api.SettleForwardsResponse{}
 		for _, token := range req.Tokens {
-			if len(token) == len(ids.Token{}) && tx.Settled(ids.Token(token)) {
+			if len(token) == len(ids.Token{}) && tx.ForwardSettled(ids.Token(token)) {
 				reply.Settled = append(reply.Settled, token)
 			}
 		}
