@@ -72,7 +72,7 @@ The outside audit found one leak: a shard that was added later never told shard 
 A second reviewer found three more, each with a test:
 
 - **A restore could never settle.** The walk asked the store about each stray in turn, and a page could have 32,000. As a chore it has a minute for a page, and then
-  begins it again. Now the first walk leaves strays alone, and the pages of later ones have 128 at most. The simulation has no such limit, and the local store is too quick.
+  begins it again. With 4,000 strays and 20 ms for each request, it had not ended after 150 s. Now the first walk leaves strays alone, and the pages of later ones have 128 at most. The simulation has no such limit, and the local store is too quick.
 - A shard that was forced **and resumed** under the old rules could have links with no hold, which only those rules knew to doubt. An upgrade now settles it.
 - A restore took a backup of any format for its own.
 
@@ -91,7 +91,14 @@ a second, in an open loop. Two nodes were killed, which stalled shard 2 alone. I
 | The next 6 s, with `fsck` and the clients' retries | 4.7 to 7.6 | 11 to 36 |
 
 But 52 of their 516 adds under a popular parent were refused meanwhile, because they had been forwarded to shard 2.
-Filler has no object to list, so a million real layers will take longer. A catalog with many links, names or fences was not measured.
+Filler has no object to list, so a million real layers will take longer.
+
+**Many fences are slow.** One run at 1944d51, with three nodes and shards, in memory, on a busy machine: shard 0 was forced with 100,000 fences and 20,000 watched hosts,
+and had lost a parent with 100,000 children on the other two. All were settled 45 s later. By reading, that is mostly the fences: each round takes every shard
+through all of them, 128 at a time, one shard after another. So a million would take minutes. Many links or names were not measured.
+
+A restore of 4 million layers, 100,000 of them with objects newer than the horizon, was settled 9.0 and 9.9 s after its nodes started, at d39de35. At 52f2800 it took 7.8 and 10.8 s.
+That was in memory too, with two local stores. A remote store adds a round trip for each 64 new objects.
 
 ## What is left
 

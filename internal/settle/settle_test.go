@@ -373,6 +373,16 @@ func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
 	}
 }
 
+func TestAForgottenHolderWithNoRowCanBeFenced(t *testing.T) {
+	p := newPair(t)
+	force := p.remember(0)
+	forgotten := must(ids.ParseHolder(p.register("forgotten")))
+	force()
+	p.register("newcomer")
+	must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{}))
+	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(forgotten, "")) })
+}
+
 // An oldLeader answers for shard 1 as a node does that knows no passes.
 type oldLeader struct{ *pair }
 

@@ -33,6 +33,8 @@ func TestForcedStart(t *testing.T) {
 		nodes, all := f.shuffled(), []string{"0", "1", "2"}
 		cut := f.leaveBehind(nodes, 10*time.Second, func() {})
 		f.force(nodes[0], cut, all)
+		nodes[0].Kill() // as soon as it is forced, with the bucket away
+		f.local(nodes[0].Start())
 		f.crash(nodes[:1])
 		f.recover()
 
@@ -45,6 +47,7 @@ func TestForcedStart(t *testing.T) {
 			living = append(living, p)
 		}
 		f.crash(living)
+		f.storm(living, all)
 		f.recover()
 		for _, p := range []*local.Process{nodes[0], nodes[2]} {
 			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
@@ -303,6 +306,19 @@ func (f *forcing) crash(nodes []*local.Process) {
 		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
 		some := nodes[f.random.IntN(len(nodes)):][:1]
 		f.strike(f.random, target{"a node", func() []*local.Process { return some }, harms[:1]})
+	}
+}
+
+// storm harms nodes and the store in every way, and the forced shards must stay paused.
+func (f *forcing) storm(nodes []*local.Process, forced []string) {
+	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
+		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
+	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
+		f.strike(f.random, targets[i%len(targets)])
+		var paused []string
+		f.await("every shard answers", func() (all bool) { paused, all = f.status().forced(); return all })
+		f.expect("forced", "the shards that say why they are paused", paused, forced)
+		time.Sleep(spell(f.random))
 	}
 }
 

@@ -215,11 +215,11 @@ func TestForcedStartThatLosesASilentHost(t *testing.T) {
 	for i := range 6 { // so that the silent are few
 		living = append(living, a.register(fmt.Sprint("living", i), "1"))
 	}
-	silent, forgotten := a.register(dying, "1"), ""
+	var forgotten string
 	f.lose("0", func() { forgotten = a.register("forgotten", "1") })
 	f.recover()
 	a.beat(forgotten)
-	a.beat(silent)
+	a.beat(a.register(dying, "1")) // its number is higher, so its turn comes after the other's
 	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
 		if each(living, a.beat); time.Since(began) > time.Minute {
 			t.Fatal("the silent host was not fenced")
