@@ -98,7 +98,7 @@ and had lost a parent with 100,000 children on the other two. All were settled 4
 through all of them, 128 at a time, one shard after another. So a million would take minutes. Many links or names were not measured.
 
 A restore of 4 million layers, 100,000 of them with objects newer than the horizon, was settled 9.0 and 9.9 s after its nodes started, at d39de35. At 52f2800 it took 7.8 and 10.8 s.
-That was in memory too, with two local stores. A remote store adds a round trip for each 64 new objects.
+That was in memory too, with two local stores. A remote store adds a round trip for each 60 new objects.
 
 ## What is left
 
