@@ -518,7 +518,8 @@ type GetStatusResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards        []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"` // in order
+	Shards        []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`  // in order
+	Copies        uint32                 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"` // the fewest that a shard should have: `replicas`, unless there were fewer founders; 0 with PostgreSQL
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +573,13 @@ func (x *GetStatusResponse) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1453,13 +1461,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x12&\n" +
 	"\x0fbackup_every_ms\x18\x11 \x01(\x03R\rbackupEveryMs\x12$\n" +
 	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\x01\n" +
+	"\x10GetStatusRequest\"\xac\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
 	"repository\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
-	"\x06shards\x18\x03 \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\"|\n" +
+	"\x06shards\x18\x03 \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x16\n" +
+	"\x06copies\x18\x04 \x01(\rR\x06copies\"|\n" +
 	"\vShardStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12?\n" +

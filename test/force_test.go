@@ -28,6 +28,13 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(0, "gc", "resume"), "running")
 	time.Sleep(time.Second)
 	w.expect(w.collector(0).Paused == "", w.collector(0))
+
+	for _, node := range w.cluster.Nodes() {
+		if node.URL != survivor {
+			w.cli(0, "node", "remove", node.URL)
+		}
+	}
+	w.wantText(w.cli(1, "status"), "shard 0 has 1 of its 3 copies")
 }
 
 func TestAForcedStartPausesWhateverFollows(t *testing.T) {

@@ -18,7 +18,8 @@ func init() {
 		Use:   "status",
 		Short: "Show the nodes, the shards, and what silent hosts keep pinned",
 		Long: `Status ends with what needs attention: a node or shard that does not answer, a
-replica that is not ready, a paused collector or a silent host. If there is any, it exits with 1.`,
+replica that is not ready or is missing, a paused collector or a silent host. If
+there is any, it exits with 1.`,
 		Example: `  tidemark status
   tidemark status --json | jq -s '.[0].nodes'`,
 		Args: cobra.NoArgs,
@@ -30,6 +31,7 @@ replica that is not ready, a paused collector or a silent host. If there is any,
 		}
 		r.row("repository " + status.Repository)
 		troubles := append(r.nodeTable(status.Nodes), r.shardTable(status.Shards)...)
+		troubles = append(troubles, missingCopies(status)...)
 		if err := r.object(status, nil); err != nil {
 			return err
 		}
@@ -83,6 +85,25 @@ func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
 		}
 		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
 		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
+	}
+	return troubles
+}
+
+// missingCopies says nothing while a node is silent, since that may have them.
+func missingCopies(status *api.GetStatusResponse) (troubles []error) {
+	copies := map[uint32]uint32{}
+	for _, n := range status.Nodes {
+		if n.Error != "" {
+			return nil
+		}
+		for _, replica := range n.Replicas {
+			copies[replica.Shard]++
+		}
+	}
+	for shard := range uint32(len(status.Shards)) {
+		if copies[shard] < status.Copies {
+			troubles = append(troubles, fmt.Errorf("shard %d has %d of its %d copies; start more nodes if there are too few", shard, copies[shard], status.Copies))
+		}
 	}
 	return troubles
 }

@@ -34,6 +34,7 @@ type Observer struct {
 	Cluster Cluster
 	Engine  engine.Engine
 	URL     string
+	Copies  int // that each shard should have
 	// Latency has this node's calls, by method.
 	Latency *prometheus.HistogramVec
 	// Ask has another node describe itself.
@@ -49,7 +50,7 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	status := &api.GetStatusResponse{Repository: topology.Repository, Nodes: make([]*api.NodeStatus, len(topology.Nodes))}
+	status := &api.GetStatusResponse{Repository: topology.Repository, Copies: uint32(o.Copies), Nodes: make([]*api.NodeStatus, len(topology.Nodes))}
 	var wg sync.WaitGroup
 	for i, url := range topology.Nodes {
 		wg.Go(func() { status.Nodes[i] = o.node(ctx, url) })

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/console"
 	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/trunk"
@@ -25,6 +26,9 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	registry := prometheus.NewRegistry()
 	door := newDoor()
 	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Latency: door.latency, Ask: r.describe}
+	if r.config.Engine == config.EngineRaft {
+		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))
+	}
 	registry.MustRegister(r.observer.Metrics(r.leads), door.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	services := calls{Router: r, inbound: true}
