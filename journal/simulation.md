@@ -137,7 +137,7 @@ away, and undo the very commit that the message rests on (`trap.go`). Two of the
 | 37536, at 7eb7e6e | The first walk | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compared only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Now the walk asks the store about each object that is newer than the horizon (`sizesTrusted`). The simulated store has a right clock. |
 
 Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. With its fix (da45f5d) it passes, and so do the 70,000 from 100,001 on.
-Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first. Restores, heartbeats and the listing of forgotten holders are not simulated.
+Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](../docs/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
 ## What it leaves out
 
