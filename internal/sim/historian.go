@@ -24,6 +24,8 @@ type historian struct {
 	named        []catalog.Name
 
 	states    [maxShards]catalog.State
+	previous  [maxShards]version // the rows before the next commit
+	unresumed [maxShards]bool    // since it was forced
 	forcedAt  [maxShards]moment
 	restarts  [maxShards]bool // it was forced, and has not committed since
 	settled   bool            // all are
@@ -115,7 +117,8 @@ func (h *holder) number() uint32 {
 // committed takes the keys that a commit has written. catalog/keys.go has their schema.
 func (h *historian) committed(c *cluster, keys []string) {
 	v, before := h.view(c.id), h.states[c.id]
-	h.states[c.id], h.restarts[c.id] = v.State(), false
+	previous := h.previous[c.id]
+	h.states[c.id], h.previous[c.id], h.restarts[c.id] = v.State(), c.ledger.version, false
 	if h.states[c.id].Ready && len(keys) > 0 {
 		h.logs[c.id] = append(h.logs[c.id], log{c.ledger.version, keys})
 	}
@@ -130,6 +133,8 @@ func (h *historian) committed(c *cluster, keys []string) {
 		if l, err := v.Layer(ids.Layer{Shard: c.id, Serial: serial}); err == nil && l.State < catalog.Deleted {
 			if _, known := h.parents[l.ID]; !known {
 				h.parents[l.ID] = l.Parent
+			} else if l.State < catalog.Condemned && stateIn(previous.view(c.id), l.ID) >= catalog.Condemned {
+				h.w.breach("reused ID: %v is made again, or lives again", l.ID)
 			}
 		}
 	})
@@ -184,6 +189,9 @@ func (h *historian) written(row *claim, head ids.Layer) {
 // granted excuses only a shard that has yet to hear of another's loss.
 func (h *historian) granted(c *claim) {
 	w, shard, flaw := h.w, c.chain[0].Shard, h.flaw(c)
+	if h.settled && slices.ContainsFunc(w.oracle.holders, func(o *holder) bool { return o.fenced != 0 && o.number() == c.holder }) {
+		w.breach("granted to the fenced: %s", c.name)
+	}
 	unaware := slices.Max(h.forcedAt[:]) > max(h.forcedAt[shard], h.settledAt)
 	if unaware && (flaw != "" || slices.ContainsFunc(c.chain, func(id ids.Layer) bool { return h.shaken[id] })) {
 		w.logf("%s rests on lost rows", c.name)
@@ -206,6 +214,9 @@ func (h *historian) mustBeFree(id ids.Layer, how string) {
 
 func (h *historian) deleteSent(id ids.Layer) {
 	h.mustBeFree(id, "a DELETE was sent for it")
+	if h.unresumed[id.Shard] {
+		h.w.breach("deleted before the resume: a forced shard sent a DELETE for %v", id)
+	}
 	for _, c := range h.claims {
 		if slices.Contains(c.shielded, id) && !h.givenUp(c) {
 			h.w.breach("deleted before the resume: a DELETE was sent for %v, which %s kept until a start was forced", id, c.name)

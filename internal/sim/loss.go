@@ -13,6 +13,7 @@ func (h *historian) forced(c *cluster, lost version) {
 	w, was, is := h.w, lost.view(c.id), h.view(c.id)
 	w.reachIf(!h.settled, forcedWhileSettling)
 	h.states[c.id], h.forcedAt[c.id], h.restarts[c.id], h.settled = is.State(), moment(w.step), true, false
+	h.previous[c.id], h.unresumed[c.id] = c.ledger.version, true
 	for id := range h.parents {
 		if id.Shard == c.id && stateIn(was, id) != stateIn(is, id) {
 			h.shaken[id] = true
@@ -80,6 +81,7 @@ func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
 	case now.Paused == "":
 		// It may now delete what it lost, and let go of what is above that.
 		w.logf("shard %d is resumed", shard)
+		h.unresumed[shard] = false
 		for _, c := range h.claims {
 			if i := slices.IndexFunc(c.shielded, func(id ids.Layer) bool { return id.Shard == shard }); i >= 0 {
 				c.shielded = c.shielded[:i]
