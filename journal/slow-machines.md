@@ -45,3 +45,10 @@ not by load.
 5 s for 23 s, and the others to a few hundred ms for some seconds. The logs show why. A new replica passes the start gate by making its shard change leader, so six shards moved at
 once, and more followed for balance. The hottest landed on a node with none of its rows in memory, which also had to send the rebuild.
 [rebuilds.md](rebuilds.md#a-rebuild-near-the-peak) has what was done about it, and about leaders by load.
+
+## A stall that hit the client
+
+In the audit at 7aed4f9, every answer to the client stopped within a few milliseconds, from four nodes and from the store, and all came back
+together 0.62 s later. The client went on starting calls meanwhile. Calls that began late in the gap ended with the rest, which looks like a queue
+that was held, and not like retransmission. I guessed that these machines' network does that by itself. But four of them, with a UDP echo and no
+Tidemark, had no silence of 100 ms in 8 minutes. So it is unexplained. The next step is to run such an echo, and capture packets, beside the real load.
