@@ -36,7 +36,7 @@ func (tx *Tx) Mend(from []byte, limit int) (page MendPage) {
 	table := from[0]
 	var keys []key
 	if table != tableHold || tx.State.Recovery.Unsettled() { // or no layer is lost
-		tx.scan(from, in(table).end(), limit, func(k key, _ []byte) { keys = append(keys, slices.Clone(k)) })
+		keys = tx.keys(from, in(table).end(), limit)
 	}
 	if len(keys) == limit {
 		page.Next = keys[limit-1].tag(0)
@@ -139,9 +139,8 @@ func (tx *Tx) drop(l Layer) {
 
 // dropKeepers drops up to limit snapshots and children of a lost layer, and returns how many.
 func (tx *Tx) dropKeepers(lost uint64, limit int, page *MendPage) int {
-	var keys []key
 	keepers := in(tableKeeper).serial(lost)
-	tx.scan(keepers, keepers.end(), limit, func(k key, _ []byte) { keys = append(keys, slices.Clone(k)) })
+	keys := tx.keys(keepers, keepers.end(), limit)
 	for _, k := range keys {
 		if k[len(keepers)] == byHead {
 			id := ids.Snapshot{Shard: tx.shard, Serial: k.lastSerial()}
@@ -176,8 +175,7 @@ func (tx *Tx) mendHold(id ids.Hold) {
 func (tx *Tx) Unname(gone ids.Snapshot) []Name {
 	names := tx.Names(gone, "", "", math.MaxInt)
 	for _, n := range names {
-		tx.remove(nameKey(n.Name))
-		tx.remove(namedKey(gone).text(n.Name))
+		tx.removeName(n)
 		tx.State.Recovery.Names++
 	}
 	return names

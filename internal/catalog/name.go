@@ -74,8 +74,7 @@ func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 			}
 		}
 		if old.Snapshot.Serial != 0 {
-			tx.remove(nameKey(req.Name))
-			tx.remove(namedKey(old.Snapshot).text(req.Name))
+			tx.removeName(old)
 		}
 		if req.To.Serial != 0 {
 			tx.put(nameKey(req.Name), &Name{Snapshot: req.To})
@@ -84,6 +83,11 @@ func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 		return record{outcome: renamed, shard: old.Snapshot.Shard, serial: old.Snapshot.Serial}, nil
 	})
 	return ids.Snapshot{Shard: rec.shard, Serial: rec.serial}, err
+}
+
+func (tx *Tx) removeName(n Name) {
+	tx.remove(nameKey(n.Name))
+	tx.remove(namedKey(n.Snapshot).text(n.Name))
 }
 
 // redeem uses up the snapshot's ticket, if that is the one it was stamped with.

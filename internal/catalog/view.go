@@ -69,6 +69,12 @@ func (v *View) scan(from, to key, limit int, visit func(k key, data []byte)) (n 
 	return n
 }
 
+// keys returns up to limit keys in [from, to), for a caller that must write as it goes.
+func (v *View) keys(from, to key, limit int) (found []key) {
+	v.scan(from, to, limit, func(k key, _ []byte) { found = append(found, slices.Clone(k)) })
+	return found
+}
+
 // count counts the rows under a prefix, up to a limit.
 func (v *View) count(prefix key, limit int) int {
 	return v.scan(prefix, prefix.end(), limit, func(key, []byte) {})
