@@ -317,6 +317,7 @@ type GetCollectorResponse struct {
 	OldestGarbageMs   int64                  `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"` // the longest that anything has waited for the recheck, the store or another shard
 	BackupEveryMs     int64                  `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`       // only on shard 0, and if it has a schedule
 	BackupUnixMs      int64                  `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`          // when the newest complete backup began, as that schedule last saw
+	Problems          []*Problem             `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                         // of the shard
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -475,6 +476,13 @@ func (x *GetCollectorResponse) GetBackupUnixMs() int64 {
 		return x.BackupUnixMs
 	}
 	return 0
+}
+
+func (x *GetCollectorResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 // Asks every node and every shard. One that is silent for two seconds gets an error of its own.
@@ -1438,7 +1446,7 @@ const file_admin_proto_rawDesc = "" +
 	"\brestored\x18\x02 \x01(\bR\brestored\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xe4\x04\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x05\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -1460,7 +1468,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fhorizon_unix_ms\x18\x0f \x01(\x03R\rhorizonUnixMs\x12*\n" +
 	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x12&\n" +
 	"\x0fbackup_every_ms\x18\x11 \x01(\x03R\rbackupEveryMs\x12$\n" +
-	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\"\x12\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x120\n" +
+	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\"\x12\n" +
 	"\x10GetStatusRequest\"\xac\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
 	"\n" +
@@ -1581,52 +1590,54 @@ var file_admin_proto_goTypes = []any{
 	(*LoadFillerRequest)(nil),       // 21: tidemark.v1.LoadFillerRequest
 	(*Filler)(nil),                  // 22: tidemark.v1.Filler
 	(*LoadFillerResponse)(nil),      // 23: tidemark.v1.LoadFillerResponse
-	(*NodeStatus)(nil),              // 24: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 25: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 26: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 27: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 28: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 29: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 30: tidemark.v1.ListDeletionsResponse
+	(*Problem)(nil),                 // 24: tidemark.v1.Problem
+	(*NodeStatus)(nil),              // 25: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 26: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 27: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 28: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 29: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 30: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 31: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	24, // 0: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	9,  // 1: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	6,  // 2: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	0,  // 3: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	20, // 4: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	22, // 5: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	7,  // 6: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	25, // 7: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	26, // 8: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	27, // 9: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	1,  // 10: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	3,  // 11: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	5,  // 12: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	10, // 13: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	12, // 14: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	14, // 15: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	16, // 16: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	18, // 17: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	21, // 18: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	8,  // 19: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	28, // 20: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	29, // 21: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	30, // 22: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	2,  // 23: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	4,  // 24: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	6,  // 25: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	11, // 26: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	13, // 27: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	15, // 28: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	17, // 29: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	19, // 30: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	23, // 31: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	19, // [19:32] is the sub-list for method output_type
-	6,  // [6:19] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	24, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
+	25, // 1: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	9,  // 2: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	6,  // 3: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	0,  // 4: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	20, // 5: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	22, // 6: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	7,  // 7: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	26, // 8: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	27, // 9: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	28, // 10: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	1,  // 11: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	3,  // 12: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	5,  // 13: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	10, // 14: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	12, // 15: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	14, // 16: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	16, // 17: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	18, // 18: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	21, // 19: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	8,  // 20: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	29, // 21: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	30, // 22: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	31, // 23: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	2,  // 24: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	4,  // 25: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	6,  // 26: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	11, // 27: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	13, // 28: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	15, // 29: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	17, // 30: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	19, // 31: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	23, // 32: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	20, // [20:33] is the sub-list for method output_type
+	7,  // [7:20] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

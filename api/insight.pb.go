@@ -32,6 +32,7 @@ type NodeStatus struct {
 	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // Pin and AddLayers, since the node started
 	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Duty          string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
+	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +116,74 @@ func (x *NodeStatus) GetDuty() string {
 	return ""
 }
 
+func (x *NodeStatus) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+// Something that an operator should know about. docs/monitoring.md lists the kinds.
+type Problem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	Advice        string                 `protobuf:"bytes,3,opt,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_insight_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_insight_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_insight_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Problem) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
 type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -128,7 +197,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_insight_proto_msgTypes[1]
+	mi := &file_insight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +209,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[1]
+	mi := &file_insight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +222,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{1}
+	return file_insight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -201,7 +270,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_insight_proto_msgTypes[2]
+	mi := &file_insight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +282,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[2]
+	mi := &file_insight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +295,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{2}
+	return file_insight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LatencyBucket) GetUpToMs() float64 {
@@ -252,7 +321,7 @@ type ListSuspectsRequest struct {
 
 func (x *ListSuspectsRequest) Reset() {
 	*x = ListSuspectsRequest{}
-	mi := &file_insight_proto_msgTypes[3]
+	mi := &file_insight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +333,7 @@ func (x *ListSuspectsRequest) String() string {
 func (*ListSuspectsRequest) ProtoMessage() {}
 
 func (x *ListSuspectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[3]
+	mi := &file_insight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +346,7 @@ func (x *ListSuspectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspectsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspectsRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{3}
+	return file_insight_proto_rawDescGZIP(), []int{4}
 }
 
 type ListSuspectsResponse struct {
@@ -292,7 +361,7 @@ type ListSuspectsResponse struct {
 
 func (x *ListSuspectsResponse) Reset() {
 	*x = ListSuspectsResponse{}
-	mi := &file_insight_proto_msgTypes[4]
+	mi := &file_insight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +373,7 @@ func (x *ListSuspectsResponse) String() string {
 func (*ListSuspectsResponse) ProtoMessage() {}
 
 func (x *ListSuspectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[4]
+	mi := &file_insight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +386,7 @@ func (x *ListSuspectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspectsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspectsResponse) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{4}
+	return file_insight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListSuspectsResponse) GetCount() int64 {
@@ -361,7 +430,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_insight_proto_msgTypes[5]
+	mi := &file_insight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +442,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[5]
+	mi := &file_insight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +455,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{5}
+	return file_insight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Suspect) GetHolder() *Holder {
@@ -423,7 +492,7 @@ type ExplainLayerRequest struct {
 
 func (x *ExplainLayerRequest) Reset() {
 	*x = ExplainLayerRequest{}
-	mi := &file_insight_proto_msgTypes[6]
+	mi := &file_insight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +504,7 @@ func (x *ExplainLayerRequest) String() string {
 func (*ExplainLayerRequest) ProtoMessage() {}
 
 func (x *ExplainLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[6]
+	mi := &file_insight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +517,7 @@ func (x *ExplainLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainLayerRequest.ProtoReflect.Descriptor instead.
 func (*ExplainLayerRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{6}
+	return file_insight_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExplainLayerRequest) GetLayer() string {
@@ -483,7 +552,7 @@ type ExplainLayerResponse struct {
 
 func (x *ExplainLayerResponse) Reset() {
 	*x = ExplainLayerResponse{}
-	mi := &file_insight_proto_msgTypes[7]
+	mi := &file_insight_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +564,7 @@ func (x *ExplainLayerResponse) String() string {
 func (*ExplainLayerResponse) ProtoMessage() {}
 
 func (x *ExplainLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[7]
+	mi := &file_insight_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +577,7 @@ func (x *ExplainLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainLayerResponse.ProtoReflect.Descriptor instead.
 func (*ExplainLayerResponse) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{7}
+	return file_insight_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExplainLayerResponse) GetLayer() string {
@@ -545,7 +614,7 @@ type Relative struct {
 
 func (x *Relative) Reset() {
 	*x = Relative{}
-	mi := &file_insight_proto_msgTypes[8]
+	mi := &file_insight_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +626,7 @@ func (x *Relative) String() string {
 func (*Relative) ProtoMessage() {}
 
 func (x *Relative) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[8]
+	mi := &file_insight_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +639,7 @@ func (x *Relative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relative.ProtoReflect.Descriptor instead.
 func (*Relative) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{8}
+	return file_insight_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relative) GetLayer() *Layer {
@@ -621,7 +690,7 @@ type ListDeletionsRequest struct {
 
 func (x *ListDeletionsRequest) Reset() {
 	*x = ListDeletionsRequest{}
-	mi := &file_insight_proto_msgTypes[9]
+	mi := &file_insight_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +702,7 @@ func (x *ListDeletionsRequest) String() string {
 func (*ListDeletionsRequest) ProtoMessage() {}
 
 func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[9]
+	mi := &file_insight_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +715,7 @@ func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{9}
+	return file_insight_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListDeletionsRequest) GetShard() uint32 {
@@ -687,7 +756,7 @@ type ListDeletionsResponse struct {
 
 func (x *ListDeletionsResponse) Reset() {
 	*x = ListDeletionsResponse{}
-	mi := &file_insight_proto_msgTypes[10]
+	mi := &file_insight_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +768,7 @@ func (x *ListDeletionsResponse) String() string {
 func (*ListDeletionsResponse) ProtoMessage() {}
 
 func (x *ListDeletionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[10]
+	mi := &file_insight_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +781,7 @@ func (x *ListDeletionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletionsResponse) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{10}
+	return file_insight_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListDeletionsResponse) GetDeletions() []*Deletion {
@@ -741,7 +810,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_insight_proto_msgTypes[11]
+	mi := &file_insight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +822,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[11]
+	mi := &file_insight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +835,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{11}
+	return file_insight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Deletion) GetId() string {
@@ -801,7 +870,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\xe2\x01\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\x94\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
@@ -810,7 +879,12 @@ const file_insight_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x122\n" +
 	"\x06grants\x18\x05 \x03(\v2\x1a.tidemark.v1.LatencyBucketR\x06grants\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04duty\x18\a \x01(\tR\x04duty\"u\n" +
+	"\x04duty\x18\a \x01(\tR\x04duty\x120\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\"I\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\x12\x16\n" +
+	"\x06advice\x18\x03 \x01(\tR\x06advice\"u\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -873,42 +947,44 @@ func file_insight_proto_rawDescGZIP() []byte {
 	return file_insight_proto_rawDescData
 }
 
-var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_insight_proto_goTypes = []any{
 	(*NodeStatus)(nil),            // 0: tidemark.v1.NodeStatus
-	(*ReplicaStatus)(nil),         // 1: tidemark.v1.ReplicaStatus
-	(*LatencyBucket)(nil),         // 2: tidemark.v1.LatencyBucket
-	(*ListSuspectsRequest)(nil),   // 3: tidemark.v1.ListSuspectsRequest
-	(*ListSuspectsResponse)(nil),  // 4: tidemark.v1.ListSuspectsResponse
-	(*Suspect)(nil),               // 5: tidemark.v1.Suspect
-	(*ExplainLayerRequest)(nil),   // 6: tidemark.v1.ExplainLayerRequest
-	(*ExplainLayerResponse)(nil),  // 7: tidemark.v1.ExplainLayerResponse
-	(*Relative)(nil),              // 8: tidemark.v1.Relative
-	(*ListDeletionsRequest)(nil),  // 9: tidemark.v1.ListDeletionsRequest
-	(*ListDeletionsResponse)(nil), // 10: tidemark.v1.ListDeletionsResponse
-	(*Deletion)(nil),              // 11: tidemark.v1.Deletion
-	(*Holder)(nil),                // 12: tidemark.v1.Holder
-	(*Layer)(nil),                 // 13: tidemark.v1.Layer
-	(*Snapshot)(nil),              // 14: tidemark.v1.Snapshot
-	(*Hold)(nil),                  // 15: tidemark.v1.Hold
+	(*Problem)(nil),               // 1: tidemark.v1.Problem
+	(*ReplicaStatus)(nil),         // 2: tidemark.v1.ReplicaStatus
+	(*LatencyBucket)(nil),         // 3: tidemark.v1.LatencyBucket
+	(*ListSuspectsRequest)(nil),   // 4: tidemark.v1.ListSuspectsRequest
+	(*ListSuspectsResponse)(nil),  // 5: tidemark.v1.ListSuspectsResponse
+	(*Suspect)(nil),               // 6: tidemark.v1.Suspect
+	(*ExplainLayerRequest)(nil),   // 7: tidemark.v1.ExplainLayerRequest
+	(*ExplainLayerResponse)(nil),  // 8: tidemark.v1.ExplainLayerResponse
+	(*Relative)(nil),              // 9: tidemark.v1.Relative
+	(*ListDeletionsRequest)(nil),  // 10: tidemark.v1.ListDeletionsRequest
+	(*ListDeletionsResponse)(nil), // 11: tidemark.v1.ListDeletionsResponse
+	(*Deletion)(nil),              // 12: tidemark.v1.Deletion
+	(*Holder)(nil),                // 13: tidemark.v1.Holder
+	(*Layer)(nil),                 // 14: tidemark.v1.Layer
+	(*Snapshot)(nil),              // 15: tidemark.v1.Snapshot
+	(*Hold)(nil),                  // 16: tidemark.v1.Hold
 }
 var file_insight_proto_depIdxs = []int32{
-	1,  // 0: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	2,  // 1: tidemark.v1.NodeStatus.grants:type_name -> tidemark.v1.LatencyBucket
-	5,  // 2: tidemark.v1.ListSuspectsResponse.suspects:type_name -> tidemark.v1.Suspect
-	12, // 3: tidemark.v1.Suspect.holder:type_name -> tidemark.v1.Holder
-	8,  // 4: tidemark.v1.ExplainLayerResponse.relatives:type_name -> tidemark.v1.Relative
-	12, // 5: tidemark.v1.ExplainLayerResponse.holders:type_name -> tidemark.v1.Holder
-	13, // 6: tidemark.v1.Relative.layer:type_name -> tidemark.v1.Layer
-	14, // 7: tidemark.v1.Relative.snapshots:type_name -> tidemark.v1.Snapshot
-	15, // 8: tidemark.v1.Relative.holds:type_name -> tidemark.v1.Hold
-	11, // 9: tidemark.v1.Relative.deletion:type_name -> tidemark.v1.Deletion
-	11, // 10: tidemark.v1.ListDeletionsResponse.deletions:type_name -> tidemark.v1.Deletion
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
+	3,  // 1: tidemark.v1.NodeStatus.grants:type_name -> tidemark.v1.LatencyBucket
+	1,  // 2: tidemark.v1.NodeStatus.problems:type_name -> tidemark.v1.Problem
+	6,  // 3: tidemark.v1.ListSuspectsResponse.suspects:type_name -> tidemark.v1.Suspect
+	13, // 4: tidemark.v1.Suspect.holder:type_name -> tidemark.v1.Holder
+	9,  // 5: tidemark.v1.ExplainLayerResponse.relatives:type_name -> tidemark.v1.Relative
+	13, // 6: tidemark.v1.ExplainLayerResponse.holders:type_name -> tidemark.v1.Holder
+	14, // 7: tidemark.v1.Relative.layer:type_name -> tidemark.v1.Layer
+	15, // 8: tidemark.v1.Relative.snapshots:type_name -> tidemark.v1.Snapshot
+	16, // 9: tidemark.v1.Relative.holds:type_name -> tidemark.v1.Hold
+	12, // 10: tidemark.v1.Relative.deletion:type_name -> tidemark.v1.Deletion
+	12, // 11: tidemark.v1.ListDeletionsResponse.deletions:type_name -> tidemark.v1.Deletion
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }
@@ -923,7 +999,7 @@ func file_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_insight_proto_rawDesc), len(file_insight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

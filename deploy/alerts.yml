@@ -62,6 +62,21 @@ groups:
         annotations:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} does not keep up."
 
+  - name: tidemark-problems # docs/monitoring.md lists the kinds
+    rules:
+      - alert: TidemarkNodeHasProblem
+        expr: max by (job, instance, kind) (tidemark_node_problem) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.instance }} has the problem {{ $labels.kind }}; tidemark status says what to do."
+      - alert: TidemarkShardHasProblem
+        expr: max by (job, shard, kind) (tidemark_shard_problem) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has the problem {{ $labels.kind }}; tidemark status says what to do."
+
   - name: tidemark-backups
     rules:
       - alert: TidemarkBackupIsOld

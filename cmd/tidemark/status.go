@@ -57,6 +57,7 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 			troubles = append(troubles, fmt.Errorf("node %s: %s", n.Url, n.Error))
 			continue
 		}
+		troubles = append(troubles, problemsOf("node "+n.Url, n.Problems)...)
 		var ready, lag int64
 		for _, replica := range n.Replicas {
 			if lag = max(lag, replica.Lag); replica.Ready {
@@ -80,11 +81,19 @@ func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
 			troubles = append(troubles, fmt.Errorf("shard %d: %s", id, s.Error))
 			continue
 		}
+		troubles = append(troubles, problemsOf(fmt.Sprint("shard ", id), c.Problems)...)
 		if c.Paused != "" {
 			troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s", id, c.Paused))
 		}
 		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
 		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
+	}
+	return troubles
+}
+
+func problemsOf(owner string, problems []*api.Problem) (troubles []error) {
+	for _, p := range problems {
+		troubles = append(troubles, fmt.Errorf("%s: %s; %s", owner, p.What, p.Advice))
 	}
 	return troubles
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/health"
 )
 
 // patience is how long one node or shard may keep the others from being shown.
@@ -35,6 +36,8 @@ type Observer struct {
 	Engine  engine.Engine
 	URL     string
 	Copies  int // that each shard should have
+	// Health has this node's problems.
+	Health *health.Registry
 	// Latency has this node's calls, by method.
 	Latency *prometheus.HistogramVec
 	// Ask has another node describe itself.

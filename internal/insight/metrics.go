@@ -2,6 +2,7 @@ package insight
 
 import (
 	"context"
+	"maps"
 	"strconv"
 	"sync"
 
@@ -30,6 +31,7 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	defer cancel()
 	node := m.observer.Describe()
 	sink{to, prometheus.Labels{"version": node.Version}}.gauge("build_info", "Always 1.", 1)
+	sink{to: to}.problems("node_problem", node.Problems)
 	for _, r := range node.Replicas {
 		s := shardSink(to, int(r.Shard))
 		s.gauge("replica_ready", "1 if this node's replica runs, keeps up and has a vote.", oneIf(r.Ready))
@@ -56,6 +58,7 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	if s.gauge("shard_leading", "1 if this node leads the shard, and the shard commits.", oneIf(c != nil)); c == nil {
 		return
 	}
+	s.problems("shard_problem", c.Problems)
 	s.gauge("layers", "Layers that are not deleted.", float64(c.Layers))
 	s.gauge("live_bytes", "The size of the layers that are not deleted.", float64(c.Bytes))
 	s.gauge("snapshots", "Snapshots that are not deleted.", float64(c.Snapshots))
@@ -87,6 +90,19 @@ func shardSink(to chan<- prometheus.Metric, shard int) sink {
 
 func (s sink) gauge(name, help string, value float64) {
 	s.send(prometheus.GaugeValue, name, help, value)
+}
+
+// problems sends one gauge for each kind of problem, with how many there are of it.
+func (s sink) problems(name string, problems []*api.Problem) {
+	counts := map[string]float64{}
+	for _, p := range problems {
+		counts[p.Kind]++
+	}
+	for kind, count := range counts {
+		labels := prometheus.Labels{"kind": kind}
+		maps.Copy(labels, s.labels)
+		sink{s.to, labels}.gauge(name, "Problems of this kind; tidemark status says what to do.", count)
+	}
 }
 
 func (s sink) send(kind prometheus.ValueType, name, help string, value float64) {

@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/store"
@@ -34,6 +35,7 @@ type node struct {
 	layers *store.Layers
 	engine engine.Engine
 	router *server.Router
+	health health.Registry
 
 	// These are nil on a node without authentication.
 	credential *certs.Credential
@@ -75,7 +77,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)
 	}
-	n.router.Mount(mux, rejoined, n.guard)
+	n.router.Mount(mux, rejoined, n.guard, &n.health)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
 	group, ctx := errgroup.WithContext(ctx)

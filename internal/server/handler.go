@@ -16,16 +16,17 @@ import (
 	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/console"
+	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 // Mount adds the services and the operator's pages to mux. The node is not
 // ready while rejoined returns an error. With no guard, all calls are allowed.
-func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard) {
+func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
 	door := newDoor()
-	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Latency: door.latency, Ask: r.describe}
+	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: door.latency, Ask: r.describe}
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))
 	}
