@@ -22,6 +22,14 @@ type Object struct {
 	Written int64 // Unix milliseconds, by the store's clock
 }
 
+// A Head is what a store says about an object without reading its bytes.
+type Head struct {
+	Size int64
+	// SHA256 is the object's checksum if HasChecksum is set. Not every store keeps one.
+	SHA256      [32]byte
+	HasChecksum bool
+}
+
 // An Upload is a multipart upload that was neither completed nor aborted.
 type Upload struct {
 	Key, ID string
@@ -41,6 +49,9 @@ type Bucket interface {
 
 	// Open reads an object (or fails with ErrMissing).
 	Open(ctx context.Context, key string) (io.ReadCloser, error)
+
+	// Head describes an object (or fails with ErrMissing).
+	Head(ctx context.Context, key string) (Head, error)
 
 	// Verify returns nil if the object is durably there with this size and
 	// checksum, and ErrMissing or ErrMismatch if it is certainly not.

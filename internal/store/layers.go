@@ -43,11 +43,31 @@ func (l *Layers) PresignGet(layer catalog.Layer) (Transfer, error) {
 // Verify asks about up to a chain's worth of layers at once. A layer that the
 // store gave no clear answer about has no verdict, and the error says why.
 func (l *Layers) Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
-	answers := make([]error, len(layers))
-	together(len(layers), func(i int) {
-		id, spec := layers[i].ID, layers[i].Spec
-		answers[i] = l.bucket(id).VerifyParts(ctx, l.Key(id), spec.Size, spec.PartSize(), spec.SHA256)
+	return judge(layers, func(layer catalog.Layer) error {
+		spec := layer.Spec
+		return l.bucket(layer.ID).VerifyParts(ctx, l.Key(layer.ID), spec.Size, spec.PartSize(), spec.SHA256)
 	})
+}
+
+// Present is like Verify for up to 256 layers, but never reads their bytes. It
+// compares the size, and the checksum if the store keeps one.
+func (l *Layers) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	return judge(layers, func(layer catalog.Layer) error {
+		head, err := l.bucket(layer.ID).Head(ctx, l.Key(layer.ID))
+		if err != nil {
+			return err
+		}
+		if head.Size != layer.Spec.Size || head.HasChecksum && head.SHA256 != layer.Spec.SHA256 {
+			return ErrMismatch
+		}
+		return nil
+	})
+}
+
+// judge checks layers side by side, and turns each clear answer into a verdict.
+func judge(layers []catalog.Layer, check func(catalog.Layer) error) (catalog.Verdicts, error) {
+	answers := make([]error, len(layers))
+	together(len(layers), func(i int) { answers[i] = check(layers[i]) })
 	verdicts := make(catalog.Verdicts, len(layers))
 	var unclear error
 	for i, err := range answers {

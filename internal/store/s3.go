@@ -170,6 +170,30 @@ func (s *s3) VerifyParts(ctx context.Context, key string, size, partSize int64, 
 	return s.failed("verify", key, err)
 }
 
+func (s *s3) Head(ctx context.Context, key string) (Head, error) {
+	resp, err := s.head(ctx, key)
+	switch {
+	case err != nil:
+	case resp.StatusCode == http.StatusNotFound:
+		// The reply to a HEAD does not say whether the key or the bucket is missing.
+		err = s.confirmMissing(ctx)
+	case resp.StatusCode != http.StatusOK:
+		err = errors.New(resp.Status)
+	case resp.ContentLength < 0:
+		err = errors.New("the store's reply has no size")
+	}
+	if err != nil {
+		return Head{}, s.failed("head", key, err)
+	}
+	head := Head{Size: resp.ContentLength}
+	stored, err := base64.StdEncoding.DecodeString(resp.Header.Get(checksumHeader))
+	if err == nil && len(stored) == sha256.Size {
+		head.SHA256 = [sha256.Size]byte(stored)
+		head.HasChecksum = true
+	}
+	return head, nil
+}
+
 var askForChecksum = map[string]string{"X-Amz-Checksum-Mode": "ENABLED"}
 
 // head is sent for every layer that is sealed, so it goes past the client, which would double its cost.
