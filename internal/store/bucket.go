@@ -53,6 +53,15 @@ type Bucket interface {
 	// Head describes an object (or fails with ErrMissing).
 	Head(ctx context.Context, key string) (Head, error)
 
+	// Read returns a small object and its version (or fails with ErrMissing).
+	// The data of an empty object is not nil.
+	Read(ctx context.Context, key string) (data []byte, version string, err error)
+
+	// Replace overwrites a small object if it still has the version that Read
+	// returned. No error says whether the write took effect, so read again.
+	// A version may be a hash of the bytes, so never write the same bytes twice.
+	Replace(ctx context.Context, key string, data []byte, version string) error
+
 	// Verify returns nil if the object is durably there with this size and
 	// checksum, and ErrMissing or ErrMismatch if it is certainly not.
 	Verify(ctx context.Context, key string, size int64, sha256 [32]byte) error

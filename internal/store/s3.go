@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -39,6 +40,8 @@ type s3 struct {
 	signer    func() (*presigner, error)
 	bucket    string
 	where     string // for errors
+
+	etagForm atomic.Int32 // the form of If-Match that the store has accepted
 }
 
 // NewS3 returns a bucket of an S3-compatible store. It does not use the network.

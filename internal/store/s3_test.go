@@ -98,8 +98,8 @@ func TestEachCallIsOneAttempt(t *testing.T) {
 		requests.Add(1)
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}))
-	if n := requests.Load(); n != 7 {
-		t.Errorf("7 calls made %d requests", n)
+	if n := requests.Load(); n != 9 {
+		t.Errorf("9 calls made %d requests", n)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -152,12 +153,21 @@ func openFile(path string, flags int) (*os.File, error) {
 	}
 }
 
+// A condition says what a key must hold for a write to go ahead. The zero value
+// asks for no object.
+type condition struct {
+	replace bool   // the key may have an object
+	etag    string // if not empty, the key must have an object with this ETag
+}
+
+// errStale means that an object does not have the ETag that a write asked for.
+var errStale = errors.New("the object has another ETag")
+
 // put stores what body gives, which should be size bytes, if accept agrees with
-// their count and checksum. Unless it may replace an object, it fails with
-// fs.ErrExist if there is one.
-func (f *files) put(key string, body io.Reader, size int64, replace bool, accept func(size int64, sum []byte) error) error {
+// their count and checksum. It fails as mayWrite does if the condition does not hold.
+func (f *files) put(key string, body io.Reader, size int64, when condition, accept func(size int64, sum []byte) error) error {
 	if size > maxLogged || len(f.log.list()) >= maxSegments {
-		return f.store(key, replace, func(file *os.File) ([]byte, error) {
+		return f.store(key, when, func(file *os.File) ([]byte, error) {
 			size, sum, err := fill(file, body)
 			if err != nil {
 				return nil, err
@@ -176,7 +186,7 @@ func (f *files) put(key string, body io.Reader, size int64, replace bool, accept
 	if err := accept(int64(len(data)), sum[:]); err != nil {
 		return err
 	}
-	return f.stage(writing(data, sum), func(staged *os.File) error { return f.publishLogged(staged.Name(), key, data, replace) })
+	return f.stage(writing(data, sum), func(staged *os.File) error { return f.publishLogged(staged.Name(), key, data, when) })
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -192,13 +202,13 @@ func writing(data []byte, sum [sha256.Size]byte) writer {
 }
 
 // store is put for an object that is synced.
-func (f *files) store(key string, replace bool, write writer) error {
+func (f *files) store(key string, when condition, write writer) error {
 	return f.stage(write, func(staged *os.File) error {
 		// If this fails, only a file that nobody has heard of is in doubt.
 		if err := f.disk.disk.sync(staged); err != nil {
 			return err
 		}
-		return f.publishSynced(staged.Name(), key, replace)
+		return f.publishSynced(staged.Name(), key, when)
 	})
 }
 
@@ -248,11 +258,11 @@ func (f *files) stage(write writer, publish func(*os.File) error) (err error) {
 
 func diskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
-func (f *files) publishLogged(staged, key string, data []byte, replace bool) error {
+func (f *files) publishLogged(staged, key string, data []byte, when condition) error {
 	lock := f.lock(key)
 	lock.Lock()
 	defer lock.Unlock()
-	if err := f.mayWrite(key, replace); err != nil {
+	if err := f.mayWrite(key, when); err != nil {
 		return err
 	}
 	if err := f.provideDir(filepath.Dir(f.path(key))); err != nil {
@@ -261,14 +271,14 @@ func (f *files) publishLogged(staged, key string, data []byte, replace bool) err
 	if err := f.log.append(stored, key, data).wait(); err != nil {
 		return err
 	}
-	return f.name(staged, key, replace)
+	return f.name(staged, key, when.replace)
 }
 
-func (f *files) publishSynced(staged, key string, replace bool) error {
+func (f *files) publishSynced(staged, key string, when condition) error {
 	lock := f.lock(key)
 	lock.Lock()
 	defer lock.Unlock()
-	if err := f.mayWrite(key, replace); err != nil {
+	if err := f.mayWrite(key, when); err != nil {
 		return err
 	}
 	dir := filepath.Dir(f.path(key))
@@ -280,15 +290,19 @@ func (f *files) publishSynced(staged, key string, replace bool) error {
 			return err
 		}
 	}
-	if err := f.name(staged, key, replace); err != nil {
+	if err := f.name(staged, key, when.replace); err != nil {
 		return err
 	}
 	return f.syncNames(dir)
 }
 
-// mayWrite fails with fs.ErrExist if a key has an object that must stay.
-func (f *files) mayWrite(key string, replace bool) error {
-	if replace {
+// mayWrite checks a write's condition, and fails with fs.ErrExist, fs.ErrNotExist
+// or errStale. The caller keeps the key locked until the write is durable.
+func (f *files) mayWrite(key string, when condition) error {
+	if when.etag != "" {
+		return f.hasETag(key, when.etag)
+	}
+	if when.replace {
 		return nil
 	}
 	var stat unix.Stat_t
@@ -299,6 +313,20 @@ func (f *files) mayWrite(key string, replace bool) error {
 		return &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	return cmp.Or(f.settle(filepath.Dir(path)), fs.ErrExist)
+}
+
+func (f *files) hasETag(key, want string) error {
+	o, err := f.openLocked(key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fs.ErrNotExist
+	} else if err != nil {
+		return err
+	}
+	defer o.Close()
+	if strings.Trim(*etag(o.sum), `"`) != strings.Trim(want, `"`) {
+		return errStale
+	}
+	return nil
 }
 
 // name makes a staged file the object of a key.
@@ -427,7 +455,10 @@ func (f *files) open(key string) (object, error) {
 	lock := f.lock(key)
 	lock.RLock()
 	defer lock.RUnlock()
+	return f.openLocked(key)
+}
 
+func (f *files) openLocked(key string) (object, error) {
 	path := f.path(key)
 	file, err := openFile(path, unix.O_RDONLY)
 	if errors.Is(err, syscall.ENOTDIR) {

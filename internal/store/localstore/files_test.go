@@ -12,7 +12,7 @@ import (
 )
 
 func put(f *files, key, data string, replace bool) error {
-	return f.put(key, strings.NewReader(data), int64(len(data)), replace, func(int64, []byte) error { return nil })
+	return f.put(key, strings.NewReader(data), int64(len(data)), condition{replace: replace}, func(int64, []byte) error { return nil })
 }
 
 var large = strings.Repeat("x", maxLogged+1)
@@ -118,7 +118,7 @@ func TestARefusedPutLeavesNothing(t *testing.T) {
 	f := newModel(t).start()
 	refusal := errors.New("wrong checksum")
 	for _, data := range []string{"small", large} {
-		if err := f.put("key", strings.NewReader(data), int64(len(data)), false, func(int64, []byte) error { return refusal }); err != refusal {
+		if err := f.put("key", strings.NewReader(data), int64(len(data)), condition{}, func(int64, []byte) error { return refusal }); err != refusal {
 			t.Fatalf("got %v, want the refusal", err)
 		}
 	}

@@ -83,7 +83,7 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 	if !validKey(*in.Key) {
 		return out, s3err.GetAPIError(s3err.ErrInvalidRequest)
 	}
-	if in.IfMatch != nil || in.IfNoneMatch != nil && *in.IfNoneMatch != "*" {
+	if in.IfNoneMatch != nil && (*in.IfNoneMatch != "*" || in.IfMatch != nil) {
 		return out, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
 	if !g.writes.TryAcquire(1) {
@@ -94,12 +94,18 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 	if err != nil {
 		return out, err
 	}
-	err = g.files.put(*in.Key, body, *in.ContentLength, in.IfNoneMatch == nil, func(size int64, sum []byte) error {
+	when := condition{replace: in.IfNoneMatch == nil, etag: backend.GetStringFromPtr(in.IfMatch)}
+	err = g.files.put(*in.Key, body, *in.ContentLength, when, func(size int64, sum []byte) error {
 		out = s3response.PutObjectOutput{ETag: *etag(sum), Size: &size, ChecksumSHA256: checksum(sum)}
 		return asDeclared(size, sum, *in.ContentLength, in.ChecksumSHA256)
 	})
-	if err == fs.ErrExist {
+	switch err {
+	case fs.ErrExist:
 		err = errExists
+	case fs.ErrNotExist:
+		err = errNoSuchKey
+	case errStale:
+		err = s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	}
 	if err != nil {
 		return s3response.PutObjectOutput{}, err

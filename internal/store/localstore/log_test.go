@@ -95,7 +95,7 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 					if do == "log" {
 						err = put(f, key, data, replace)
 					} else {
-						err = f.store(key, replace, writing([]byte(data), sha256.Sum256([]byte(data))))
+						err = f.store(key, condition{replace: replace}, writing([]byte(data), sha256.Sum256([]byte(data))))
 					}
 					if refused && err == fs.ErrExist {
 						err = nil

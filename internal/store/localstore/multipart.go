@@ -124,7 +124,7 @@ func (g *gateway) CompleteMultipartUpload(_ context.Context, in *s3.CompleteMult
 		if err != nil {
 			return err
 		}
-		switch err := g.files.store(u.key, in.IfNoneMatch == nil, func(to *os.File) ([]byte, error) { return sum, join(to, chosen) }); err {
+		switch err := g.files.store(u.key, condition{replace: in.IfNoneMatch == nil}, func(to *os.File) ([]byte, error) { return sum, join(to, chosen) }); err {
 		case nil:
 			g.end(u)
 			out = s3response.CompleteMultipartUploadResult{Bucket: &g.bucket, Key: &u.key, ETag: etag(sum), ChecksumSHA256: checksum(sum)}

@@ -29,6 +29,8 @@ func Run(t *testing.T, b store.Bucket) {
 	for name, check := range map[string]func(trial){
 		"Create":              trial.create,
 		"CreateRace":          trial.createRace,
+		"Replace":             trial.replace,
+		"ReplaceRace":         trial.replaceRace,
 		"Verify":              trial.verify,
 		"Delete":              trial.delete,
 		"List":                trial.list,
@@ -343,6 +345,8 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 		"Verify": b.Verify(ctx, key, 0, [32]byte{}),
 		"Delete": b.Delete(ctx, []string{key})[0],
 	}
+	errs["Replace"] = b.Replace(ctx, key, []byte("data"), "version")
+	_, _, errs["Read"] = b.Read(ctx, key)
 	_, errs["Open"] = b.Open(ctx, key)
 	_, _, errs["List"] = b.List(ctx, "storetest/", "")
 	_, errs["Begin"] = b.Begin(ctx, key)

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// maxSmallObject bounds what Read returns.
+const maxSmallObject = 1 << 20
+
+// The forms of an ETag in If-Match. HTTP asks for quotes, but Ceph 16 refuses
+// the right ETag unless it comes without them.
+const (
+	etagUnknown = iota
+	etagQuoted
+	etagBare
+)
+
+func (s *s3) Read(ctx context.Context, key string) ([]byte, string, error) {
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	if code(err) == minio.NoSuchKey {
+		err = s.confirmMissing(ctx)
+	}
+	if err != nil {
+		return nil, "", s.failed("read", key, err)
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, maxSmallObject+1))
+	if err == nil && len(data) > maxSmallObject {
+		err = errors.New("the object is too large to be one of Tidemark's records")
+	}
+	if err != nil {
+		return nil, "", s.failed("read", key, err)
+	}
+	return data, strings.Trim(header.Get("ETag"), `"`), nil
+}
+
+// Replace tries both forms of the ETag until the store has accepted one, and
+// from then on only that one.
+func (s *s3) Replace(ctx context.Context, key string, data []byte, version string) error {
+	if version == "" {
+		// A store would take an empty If-Match for no condition at all.
+		return s.failed("replace", key, errors.New("the store gave the object no ETag"))
+	}
+	forms := []int32{s.etagForm.Load()}
+	if forms[0] == etagUnknown {
+		forms = []int32{etagQuoted, etagBare}
+	}
+	var err error
+	for _, form := range forms {
+		etag := version
+		if form == etagQuoted {
+			etag = `"` + version + `"`
+		}
+		err = s.put(ctx, key, data, map[string]string{"If-Match": etag})
+		if err == nil {
+			s.etagForm.Store(form)
+		}
+		if code(err) != minio.PreconditionFailed {
+			break
+		}
+	}
+	return s.failed("replace", key, err)
+}
+
+// put goes past the client, which puts quotes around every ETag.
+func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) error {
+	sum := md5.Sum(data) // the one checksum that every store checks
+	headers["Content-Md5"] = base64.StdEncoding.EncodeToString(sum[:])
+	t, err := s.presign(http.MethodPut, key, nil, headers, transferLife)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.URL, bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	for name, value := range t.Headers {
+		req.Header.Set(name, value)
+	}
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	reply, _ := io.ReadAll(io.LimitReader(resp.Body, maxSmallObject))
+	if resp.StatusCode == http.StatusOK {
+		return nil
+	}
+	refusal := minio.ErrorResponse{StatusCode: resp.StatusCode}
+	_ = xml.Unmarshal(reply, &refusal) // the status is enough
+	refusal.Message = strings.TrimSpace(resp.Status + " " + refusal.Code + " " + refusal.Message)
+	return refusal
+}

@@ -1,0 +1,60 @@
+package storetest
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+func (t trial) version(key string) string {
+	t.Helper()
+	_, version, err := t.Read(t.ctx, key)
+	t.want("read", err, nil)
+	return version
+}
+
+func (t trial) replace() {
+	key := t.prefix + "key"
+	_, _, err := t.Read(t.ctx, key)
+	t.want("read before the create", err, store.ErrMissing)
+	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
+	first := t.version(key)
+	t.want("replace", t.Replace(t.ctx, key, []byte("second"), first), nil)
+	for _, stale := range []string{first, ""} {
+		if t.Replace(t.ctx, key, []byte("third"), stale) == nil {
+			t.Fatalf("a write with the stale version %q succeeded", stale)
+		}
+	}
+	t.wantBytes(key, []byte("second"))
+
+	second := t.version(key)
+	t.want("delete", t.Delete(t.ctx, []string{key})[0], nil)
+	if t.Replace(t.ctx, key, []byte("fourth"), second) == nil {
+		t.Fatal("a deleted object was replaced")
+	}
+	t.wantMissing(key)
+}
+
+func (t trial) replaceRace() {
+	key := t.prefix + "key"
+	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
+	for round := range 3 {
+		version := t.version(key)
+		winners := make(chan []byte, 16)
+		var racers sync.WaitGroup
+		for racer := range cap(winners) {
+			racers.Go(func() {
+				data := fmt.Append(nil, round, racer)
+				if t.Replace(t.ctx, key, data, version) == nil {
+					winners <- data
+				}
+			})
+		}
+		racers.Wait()
+		if len(winners) != 1 {
+			t.Fatalf("%d writes that asked for one version succeeded", len(winners))
+		}
+		t.wantBytes(key, <-winners)
+	}
+}
