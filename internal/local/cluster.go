@@ -67,8 +67,8 @@ type Cluster struct {
 }
 
 // Start starts the cluster that the directory has, or a new one. It returns
-// once every process is ready and cluster.json is written. The context bounds
-// only that wait.
+// once every process is ready, every shard commits and cluster.json is written.
+// The context bounds only that wait.
 func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if o.Dir == "" {
 		return nil, errors.New("name a directory for the cluster")
@@ -109,6 +109,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if err := startAll(ctx, c.nodes); err != nil {
 		return err
+	}
+	for _, node := range c.nodes {
+		if err := c.AwaitShards(ctx, node); err != nil {
+			return err
+		}
 	}
 	c.published = true
 	return c.publish()

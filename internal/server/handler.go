@@ -1,11 +1,9 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,29 +53,8 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	console.Mount(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, req *http.Request) {
-		if err := rejoined(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		r.ready(w, req)
-	})
+	mux.Handle("GET /readyz", r.readiness(rejoined))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-}
-
-// ready answers 200 if every shard can commit.
-func (r *Router) ready(w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), 2*time.Second)
-	defer cancel()
-	shards, err := r.countShards(ctx)
-	for id := uint32(0); err == nil && id < max(shards, uint32(r.config.Shards)); id++ {
-		_, err = r.Peers().SettleForwards(ctx, &api.SettleForwardsRequest{Shard: id}) // of no tokens: an empty commit
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "ready")
 }

@@ -181,6 +181,9 @@ func (r *Router) checkListed(ctx context.Context, shard uint32) error {
 	if shard == 0 || shard < uint32(r.listed.Load()) || shard < ids.MaxShards && r.engine.Leader(ids.Shard(shard)) != "" {
 		return nil
 	}
+	if shard < uint32(r.engine.Shards()) { // it is between leaders, and shard 0 may be down too
+		return nil
+	}
 	shards, err := r.countShards(ctx)
 	if err == nil && shard >= shards {
 		return api.Errorf(api.NotFound, "this repository has no shard %d; is the ID from another?", shard)

@@ -7,10 +7,8 @@
 package raft
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -200,21 +198,15 @@ func (e *Engine) report() cluster.Report {
 	return report
 }
 
-// Rejoined returns nil once every replica that should be on this node has
-// passed the start gate and caught up. Until then, losing another node can
-// stop a shard. A replica that lags later does not change the answer.
+// Rejoined returns nil once this node's replicas are back, as cluster.View.Rejoined
+// defines it. Until then, losing another node can stop a shard. A replica that
+// lags later does not change the answer.
 func (e *Engine) Rejoined() error {
 	if e.rejoined.Load() {
 		return nil
 	}
-	shards, hosted := e.peers.Members(), e.report().Hosted
-	if len(shards) < e.opts.Config.Shards {
-		return errors.New("this node has not heard of every shard yet")
-	}
-	for shard, members := range shards {
-		if r := hosted[shard]; members.At(e.self.URL) != 0 && !r.Ready {
-			return fmt.Errorf("this node's replica of shard %d is not back yet: %s", shard, cmp.Or(r.Why, "it is catching up"))
-		}
+	if err := e.peers.View().Rejoined(e.self.URL); err != nil {
+		return err
 	}
 	e.rejoined.Store(true)
 	return nil

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Serving returns why the shard grants nothing although its leader runs, or nil.
+// Anybody can make a node call it, so it must not commit, block or ask the store.
+func (l *Local) Serving() error { return nil }
+
+// readiness answers /readyz. It needs no credential, so it looks only at what
+// the node already knows.
+func (r *Router) readiness(rejoined func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		err := rejoined()
+		if err == nil {
+			err = r.useful()
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// useful returns nil if one of the shards that this node leads is serving. A node
+// that leads none only has to know of a leader to relay to. No single shard can
+// therefore take every node out of a load balancer.
+func (r *Router) useful() error {
+	var notServing error
+	canRelay := false
+	for id := range ids.Shard(r.engine.Shards()) {
+		local := r.local[id].Load()
+		leader := r.engine.Leader(id)
+		switch {
+		case local != nil:
+			err := local.Serving()
+			if err == nil {
+				return nil
+			}
+			notServing = fmt.Errorf("this node leads shard %d, which is not serving: %w", id, err)
+		case leader == r.config.URL:
+			notServing = fmt.Errorf("this node leads shard %d, which has not started; see the node's log", id)
+		case leader != "":
+			canRelay = true
+		}
+	}
+	if notServing == nil && !canRelay {
+		return errors.New("this node knows of no shard that has a leader")
+	}
+	return notServing
+}
