@@ -57,13 +57,16 @@ func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
 	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token, snapshot: snapshot})
 	tx.mark(heldKey(layer.Serial, id.Serial))
 	tx.State.Counts.Holds++
-	return record{outcome: held, serial: id.Serial, holder: id.Holder, layer: layer.Serial}
+	return record{outcome: held, serial: id.Serial, layer: layer.Serial}
 }
 
 // holdOf returns the hold that a record made, as it is today.
 func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
 	if err != nil {
 		return Hold{}, err
+	}
+	if rec.outcome != held {
+		return Hold{}, TokenMismatch
 	}
 	return Hold{
 		ID:       ids.Hold{Shard: tx.shard, Holder: rec.holder, Serial: rec.serial},
@@ -145,7 +148,9 @@ func (tx *Tx) stack(req Add, top Layer) record {
 	for _, spec := range req.Specs {
 		top = tx.addChild(top, Layer{State: Open, Spec: spec})
 	}
-	return tx.hold(req.Request, top.ID, 0)
+	rec := tx.hold(req.Request, top.ID, 0)
+	rec.added = uint8(len(req.Specs))
+	return rec
 }
 
 // addChild stores l under a parent, which is a layer, a link or zero.
@@ -165,17 +170,25 @@ func (tx *Tx) addChild(parent, l Layer) Layer {
 	return l
 }
 
-// addedOf returns the layers that a record made, in today's states.
+// addedOf returns the layers that a record made, in today's states. An open
+// layer gets an upload URL, so the record says which layers they are, and their
+// rows say what they are. The request only describes those that have gone.
 func (tx *Tx) addedOf(req Add, rec record, err error) (Added, error) {
 	hold, err := tx.holdOf(req.Token, rec, err)
 	if err != nil {
 		return Added{}, err
+	}
+	if int(rec.added) != len(req.Specs) {
+		return Added{}, TokenMismatch
 	}
 	layers, parent := make([]Layer, len(req.Specs)), req.Parent
 	for i, spec := range req.Specs {
 		id := tx.layerID(rec.layer - uint64(len(layers)-1-i))
 		layers[i] = Layer{ID: id, Parent: parent, Spec: spec, State: Deleted}
 		if l, found := tx.row(id.Serial); found {
+			if l.State.usable() && (l.Spec != spec || l.Parent != parent) {
+				return Added{}, TokenMismatch
+			}
 			layers[i].State = l.State
 		}
 		parent = id
@@ -237,7 +250,13 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
+	if rec.outcome != published {
+		return Snapshot{}, TokenMismatch
+	}
 	today, gone := tx.Snapshot(ids.Snapshot{Shard: tx.shard, Serial: rec.serial})
+	if gone == nil {
+		return today, nil
+	}
 	s.ID, s.Deleted, s.late = today.ID, gone != nil, today.late
 	return s, nil
 }

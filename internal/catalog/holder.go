@@ -26,6 +26,9 @@ func (tx *Tx) LearnShards(n int) { tx.State.Shards = max(tx.State.Shards, n) }
 func (tx *Tx) Join(secret string, shards int, horizon int64) {
 	s := tx.State
 	s.Ready, s.Secret, s.Horizon = true, secret, max(s.Horizon, horizon)
+	if s.fingerprintKey == "" {
+		s.fingerprintKey = secret
+	}
 	s.pace = pace{firstHorizon: s.Horizon, advancedAt: tx.env.Uptime, watchedFrom: tx.env.Uptime}
 	tx.LearnShards(shards)
 }

@@ -42,10 +42,14 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if err != nil {
 			return record{}, err
 		}
+		// The shard that forwarded it has checked this too, but perhaps for another request.
+		if int(parent.depth)+len(req.Specs) > MaxDepth {
+			return record{}, ChainTooDeep
+		}
 		return tx.stack(req, parent), nil
 	})
 	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {
-		if link, found := tx.linkTo(req.Parent); found && link.State == Open {
+		if link, found := tx.linkTo(req.Parent); found {
 			tx.propose(link.ID.Serial, reason{}) // it may never get a child now
 		}
 	}
@@ -94,7 +98,7 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	serial := tx.newSerial()
 	link := Layer{
 		ID: tx.layerID(serial), Parent: parent, State: Open,
-		isLink: true, token: ids.TokenAt(now, tx.shard, serial), born: tx.State.Horizon,
+		isLink: true, token: ids.LinkTokenAt(now, tx.shard, serial), born: tx.State.Horizon,
 	}
 	tx.putLayer(link)
 	tx.put(linkToKey(parent), &pointer{serial})

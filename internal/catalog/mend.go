@@ -77,7 +77,7 @@ func (tx *Tx) mendLink(k key) LinkPin {
 }
 
 func (tx *Tx) newToken(link Layer) LinkPin {
-	link.token = ids.TokenAt(tx.latest(), tx.shard, tx.newSerial())
+	link.token = ids.LinkTokenAt(tx.latest(), tx.shard, tx.newSerial())
 	tx.putLayer(link)
 	tx.restamp()
 	return LinkPin{link.Parent, link.token}

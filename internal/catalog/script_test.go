@@ -96,7 +96,7 @@ func (s *script) request(words []string) catalog.Request {
 		s.tokens[words[1]] = ids.TokenAt(now.UnixMilli(), 0, uint64(len(s.tokens)))
 	}
 	sum := sha256.Sum256([]byte(strings.Join(words, " ")))
-	return catalog.Request{Token: s.tokens[words[1]], Holder: s.holder, Fingerprint: [8]byte(sum[:])}
+	return catalog.Request{Token: s.tokens[words[1]], Holder: s.holder, Digest: sum}
 }
 
 func (s *script) name(id ids.Layer) string {
@@ -133,10 +133,6 @@ func (s *script) run(words []string) (out string) {
 		}
 		slices.Sort(states)
 		return strings.Join(states, " ")
-	case "load":
-		return s.load(words[1])
-	case "deletions":
-		return s.deletions()
 	case "future":
 		s.tokens[words[1]] = ids.TokenAt(s.wall.AddDate(1, 0, 0).UnixMilli(), 0, 0)
 		return "ok"

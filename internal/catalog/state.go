@@ -32,6 +32,10 @@ type State struct {
 	expiredTo   ids.Token // records below this were dropped, unless their thing lived
 	forgottenTo uint64    // no tombstone is due before this horizon
 
+	// fingerprintKey is the first Secret that the shard had. A restore changes
+	// the Secret, but the records of tokens must go on matching their retries.
+	fingerprintKey string
+
 	// These are not stored.
 	pace pace
 	memo *memo
@@ -62,6 +66,7 @@ func (s *State) fields(c *codec) {
 		s.Recovery.fields(c)
 	}
 	c.text(&s.Secret)
+	c.text(&s.fingerprintKey)
 	number(c, &s.Shards)
 	number(c, &s.Horizon)
 	c.text(&s.Paused)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -9,9 +10,9 @@ import (
 
 // A Request is what every grant has: who asks, and how to recognise a retry.
 type Request struct {
-	Token       ids.Token
-	Fingerprint [8]byte // of everything else that was asked
-	Holder      ids.Holder
+	Token  ids.Token
+	Digest [sha256.Size]byte // of everything else that was asked
+	Holder ids.Holder
 
 	ofLink bool // its token is from a node's clock, which proves nothing
 }
@@ -30,24 +31,26 @@ const (
 // A record is the decision on a token (I8).
 type record struct {
 	fingerprint [8]byte
+	holder      uint32 // the only one that a retry is answered to
 	outcome     outcome
 
 	refusal Refusal   // refused
 	serial  uint64    // the hold, the snapshot, the first filler layer, or what a name pointed to
-	holder  uint32    // held
 	layer   uint64    // held
+	added   uint8     // held: how many layers the request added, ending in that one
 	shard   ids.Shard // forwarded, renamed
 }
 
 func (r *record) fields(c *codec) {
 	c.fixed(r.fingerprint[:])
+	number(c, &r.holder)
 	switch number(c, &r.outcome); r.outcome {
 	case refused:
 		number(c, &r.refusal)
 	case held:
 		number(c, &r.serial)
-		number(c, &r.holder)
 		number(c, &r.layer)
+		number(c, &r.added)
 	case published, loaded:
 		number(c, &r.serial)
 	case forwarded:
@@ -58,6 +61,18 @@ func (r *record) fields(c *codec) {
 	default:
 		c.damaged = true
 	}
+}
+
+// fingerprint shortens a request's digest to the eight bytes that its record
+// keeps. Anybody could find two requests whose digests start alike, so a
+// secret key goes into it. A caller can then only guess, with one call for each
+// guess (journal/hostile-callers.md).
+func (tx *Tx) fingerprint(req Request) [8]byte {
+	keyed := make([]byte, 0, 128)
+	keyed = append(keyed, tx.State.fingerprintKey...)
+	keyed = append(keyed, req.Digest[:]...)
+	sum := sha256.Sum256(keyed)
+	return [8]byte(sum[:])
 }
 
 // futureSlack is how far ahead of the shard a caller's clock may be.
@@ -72,10 +87,11 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	if err := tx.State.Recovery.Err(); err != nil && req.Holder.Number != linkHolder {
 		return rec, err
 	}
+	fingerprint := tx.fingerprint(req)
 	switch {
 	case !tx.get(tokenKey(req.Token), &rec):
-	case rec.fingerprint != req.Fingerprint:
-		return rec, TokenMismatch
+	case rec.fingerprint != fingerprint || rec.holder != req.Holder.Number:
+		return record{}, TokenMismatch
 	case rec.outcome == refused:
 		return rec, rec.refusal
 	default:
@@ -96,7 +112,8 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	} else if err != nil {
 		return rec, err
 	}
-	rec.fingerprint = req.Fingerprint
+	rec.fingerprint = fingerprint
+	rec.holder = req.Holder.Number
 	tx.put(tokenKey(req.Token), &rec)
 	return rec, err
 }

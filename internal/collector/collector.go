@@ -69,7 +69,7 @@ func (c *Collector) Chores() []chore.Chore {
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn, Bell: s.proposed},
 		{Name: "delete again", Step: s.deleteAgain},
-		{Name: "unlink", Step: (&unlink{Collector: c}).step},
+		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},

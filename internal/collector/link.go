@@ -16,12 +16,17 @@ type unlink struct {
 	*Collector
 	after uint64
 	down  []ids.Shard // shards that have failed in this pass
+
+	// failedAt has the place of the link at which each shard last failed. The next
+	// pass starts after it, in case the fault is that link's and not the shard's.
+	failedAt map[ids.Shard]uint64
 }
 
 func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	view := u.Arbiter.Committed()
 	links := view.DyingLinks(catalog.From(u.after), u.Sizes.Batch)
 	if len(links) == 0 || view.Err() != nil {
+		maps.DeleteFunc(u.failedAt, func(shard ids.Shard, _ uint64) bool { return !slices.Contains(u.down, shard) })
 		u.after, u.down = 0, nil
 		return 4 * pollRest, view.Err()
 	}
@@ -30,11 +35,12 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	var failed error
 	for _, link := range links {
 		// A shard that is down must not hold up the links to the others.
-		if slices.Contains(u.down, link.Parent.Shard) {
+		if slices.Contains(u.down, link.Parent.Shard) || link.Place() <= u.failedAt[link.Parent.Shard] {
 			continue
 		}
 		if err := u.release(ctx, link.LinkPin); err != nil {
-			failed, u.down = err, append(u.down, link.Parent.Shard)
+			failed = err
+			u.noteFailure(link, err)
 			continue
 		}
 		gone = append(gone, link)
@@ -47,6 +53,15 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 			tx.ConfirmLink(link)
 		}
 	})
+}
+
+// noteFailure gives up on a link's shard for this pass, unless the shard has
+// answered, and has refused only this link.
+func (u *unlink) noteFailure(link catalog.DyingLink, err error) {
+	if api.ReasonOf(err).Retryable() {
+		u.down = append(u.down, link.Parent.Shard)
+		u.failedAt[link.Parent.Shard] = link.Place()
+	}
 }
 
 // release repeats a link's pin, and releases the hold if there is one. After

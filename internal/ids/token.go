@@ -13,19 +13,40 @@ type Token [16]byte
 // NewToken returns a fresh token for the present time.
 func NewToken() Token { return Token(uuid.Must(uuid.NewV7())) }
 
-// TokenAt returns a token for a time, made unique by the other two values.
+// The UUID's version keeps two kinds of token apart. A link's token is easy to
+// predict, so a caller that could send one could use it up before the link does.
+const (
+	callerVersion = 7
+	linkVersion   = 8
+)
+
+// TokenAt returns a caller's token for a time, made unique by the other two values.
 func TokenAt(unixMilli int64, shard Shard, serial uint64) Token {
+	return tokenAt(callerVersion, unixMilli, shard, serial)
+}
+
+// LinkTokenAt returns the token of a link's pin. ParseToken refuses it.
+func LinkTokenAt(unixMilli int64, shard Shard, serial uint64) Token {
+	return tokenAt(linkVersion, unixMilli, shard, serial)
+}
+
+func tokenAt(version uuid.Version, unixMilli int64, shard Shard, serial uint64) Token {
 	var t Token
-	be.PutUint64(t[:], uint64(unixMilli)<<16|0x7000|uint64(shard))
+	be.PutUint64(t[:], uint64(unixMilli)<<16|uint64(version)<<12|uint64(shard))
 	be.PutUint64(t[8:], 1<<63|serial)
 	return t
 }
 
-// ParseToken reads a token in the usual form of a UUID.
-func ParseToken(s string) (Token, error) {
+// ParseToken reads a caller's token in the usual form of a UUID.
+func ParseToken(s string) (Token, error) { return parseToken(s, callerVersion) }
+
+// ParseLinkToken reads a token that LinkTokenAt made.
+func ParseLinkToken(s string) (Token, error) { return parseToken(s, linkVersion) }
+
+func parseToken(s string, version uuid.Version) (Token, error) {
 	u, err := uuid.Parse(s)
-	if err != nil || len(s) != 36 || u.Version() != 7 || u.Variant() != uuid.RFC4122 {
-		return Token{}, fmt.Errorf("%.64q is not a UUIDv7; make one for each request and send it again with every retry", s)
+	if err != nil || len(s) != 36 || u.Version() != version || u.Variant() != uuid.RFC4122 {
+		return Token{}, fmt.Errorf("%.64q is not a UUIDv%d; make one for each request and send it again with every retry", s, version)
 	}
 	return Token(u), nil
 }

@@ -35,7 +35,7 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
 	f := newForm("filler")
 	parent := optional(f, "parent", req.Parent, ids.ParseLayer)
-	request := catalog.Request{Token: field(f, "token", req.Token, ids.ParseToken), Fingerprint: [8]byte([]byte("a filler"))}
+	request := catalog.Request{Token: field(f, "token", req.Token, ids.ParseToken), Digest: sha256.Sum256([]byte("a filler"))}
 	if len(req.Layers) == 0 || len(req.Layers) > maxFiller {
 		f.reject("layers", "give 1 to %d", maxFiller)
 	}

@@ -70,7 +70,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 // PinForLink grants the hold of another shard's link.
 func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
 	f := newForm("link")
-	pin := catalog.LinkPin{Parent: field(f, "layer", req.Layer, ids.ParseLayer), Token: field(f, "token", req.Token, ids.ParseToken)}
+	pin := catalog.LinkPin{Parent: field(f, "layer", req.Layer, ids.ParseLayer), Token: field(f, "token", req.Token, ids.ParseLinkToken)}
 	if f.err != nil {
 		return nil, f.err
 	}

@@ -142,5 +142,5 @@ func (f *form) request(token, holder string) catalog.Request {
 // fingerprint is request for a call that has no holder.
 func (f *form) fingerprint(token string) catalog.Request {
 	sum := sha256.Sum256(f.seen)
-	return catalog.Request{Fingerprint: [8]byte(sum[:]), Token: field(f, "token", token, ids.ParseToken)}
+	return catalog.Request{Digest: sum, Token: field(f, "token", token, ids.ParseToken)}
 }

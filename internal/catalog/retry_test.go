@@ -1,0 +1,92 @@
+package catalog_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// These tests give different requests the same digest, as no caller can. They
+// show that nothing but the token's own record and rows would be given away.
+func TestARetryIsAnsweredFromTheRowsAndOnlyToItsHolder(t *testing.T) {
+	s := newScript(t)
+	s.run([]string{"add", "victim", "-", "A", "B"})
+	request := s.request([]string{"add", "thief"})
+	first := catalog.Add{Request: request, Specs: []catalog.Spec{{Size: 1}}}
+	s.decide(func(tx *catalog.Tx) {
+		added, err := tx.Add(first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		other := request
+		other.Holder, _ = tx.Register("other", "boot")
+		for name, retry := range map[string]catalog.Add{
+			"more layers":    {Request: request, Specs: []catalog.Spec{{}, {}, {Size: 1}}},
+			"other bytes":    {Request: request, Specs: []catalog.Spec{{Size: 2}}},
+			"another parent": {Request: request, Specs: first.Specs, Parent: s.layers["A"]},
+			"another holder": {Request: other, Specs: first.Specs},
+		} {
+			if _, err := tx.Add(retry); !errors.Is(err, catalog.TokenMismatch) {
+				t.Errorf("a retry with %s got %v", name, err)
+			}
+		}
+		if _, err := tx.Publish(catalog.Publish{Request: request}, nil); !errors.Is(err, catalog.TokenMismatch) {
+			t.Errorf("a retry as a publish got %v", err)
+		}
+		again, err := tx.Add(first)
+		if err != nil || again.Hold != added.Hold {
+			t.Errorf("a true retry got %v, %v", again, err)
+		}
+	})
+}
+
+func TestDigestsThatStartAlikeAreToldApart(t *testing.T) {
+	s := newScript(t)
+	add := catalog.Add{Request: s.request([]string{"add", "a"}), Specs: make([]catalog.Spec, 1)}
+	s.decide(func(tx *catalog.Tx) {
+		if _, err := tx.Add(add); err != nil {
+			t.Fatal(err)
+		}
+		add.Digest[len(add.Digest)-1]++
+		if _, err := tx.Add(add); !errors.Is(err, catalog.TokenMismatch) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAForwardedRequestIsCheckedForDepthAgain(t *testing.T) {
+	foreign := ids.Layer{Shard: 1, Serial: 1}
+	for _, c := range []struct {
+		parent       ids.Layer
+		above, added int
+	}{{added: catalog.MaxDepth + 1}, {parent: foreign, above: catalog.MaxDepth, added: 1}} {
+		s := newScript(t)
+		add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: c.parent, Specs: make([]catalog.Spec, c.added)}
+		s.decide(func(tx *catalog.Tx) {
+			_, err := tx.AddForwarded(add, catalog.LinkAnswer{})
+			if need, pending := errors.AsType[catalog.NeedLink](err); pending {
+				_, err = tx.AddForwarded(add, catalog.LinkAnswer{Token: need.Token, Chain: make([]catalog.Entry, c.above)})
+			}
+			if !errors.Is(err, catalog.ChainTooDeep) {
+				t.Errorf("%d layers on %d got %v", c.added, c.above, err)
+			}
+		})
+	}
+}
+
+func TestNoCallerCanSendALinksToken(t *testing.T) {
+	s := newScript(t)
+	add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: ids.Layer{Shard: 1, Serial: 1}, Specs: make([]catalog.Spec, 1)}
+	s.decide(func(tx *catalog.Tx) {
+		_, err := tx.AddForwarded(add, catalog.LinkAnswer{})
+		need, pending := errors.AsType[catalog.NeedLink](err)
+		if !pending {
+			t.Fatal(err)
+		}
+		if _, err := ids.ParseToken(need.Token.String()); err == nil {
+			t.Errorf("a caller could send %v", need.Token)
+		}
+	})
+}
