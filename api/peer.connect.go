@@ -74,6 +74,8 @@ const (
 	// PeerServiceWeighHoldersProcedure is the fully-qualified name of the PeerService's WeighHolders
 	// RPC.
 	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
+	// PeerServiceLookUpAgeProcedure is the fully-qualified name of the PeerService's LookUpAge RPC.
+	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
 	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
 	// RPC.
 	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
@@ -107,6 +109,7 @@ type PeerServiceClient interface {
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
+	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -226,6 +229,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("WeighHolders")),
 			connect.WithClientOptions(opts...),
 		),
+		lookUpAge: connect.NewClient[LookUpAgeRequest, Snapshot](
+			httpClient,
+			baseURL+PeerServiceLookUpAgeProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
+			connect.WithClientOptions(opts...),
+		),
 		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
 			httpClient,
 			baseURL+PeerServiceStampSnapshotProcedure,
@@ -272,6 +281,7 @@ type peerServiceClient struct {
 	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
 	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
+	lookUpAge          *connect.Client[LookUpAgeRequest, Snapshot]
 	stampSnapshot      *connect.Client[Ticket, TicketResponse]
 	clearSnapshot      *connect.Client[Ticket, TicketResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -431,6 +441,15 @@ func (c *peerServiceClient) WeighHolders(ctx context.Context, req *WeighHoldersR
 	return nil, err
 }
 
+// LookUpAge calls tidemark.v1.PeerService.LookUpAge.
+func (c *peerServiceClient) LookUpAge(ctx context.Context, req *LookUpAgeRequest) (*Snapshot, error) {
+	response, err := c.lookUpAge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
 func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
 	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
@@ -486,6 +505,7 @@ type PeerServiceHandler interface {
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
+	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -601,6 +621,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("WeighHolders")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceLookUpAgeHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceLookUpAgeProcedure,
+		svc.LookUpAge,
+		connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceStampSnapshotProcedure,
 		svc.StampSnapshot,
@@ -661,6 +687,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceReadHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceWeighHoldersProcedure:
 			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
+		case PeerServiceLookUpAgeProcedure:
+			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
 		case PeerServiceStampSnapshotProcedure:
 			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
@@ -744,6 +772,10 @@ func (UnimplementedPeerServiceHandler) ReadHolders(context.Context, *ReadHolders
 
 func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.WeighHolders is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpAge is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {

@@ -25,11 +25,12 @@ const (
 
 // An AddLayers that its own shard has handed to this one.
 type AddForwardedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Request       *AddLayersRequest      `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Request               *AddLayersRequest      `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	ParentPublishedUnixMs int64                  `protobuf:"varint,14,opt,name=parent_published_unix_ms,json=parentPublishedUnixMs,proto3" json:"parent_published_unix_ms,omitempty"` // snapshots of the new layers must come after this
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AddForwardedRequest) Reset() {
@@ -76,6 +77,59 @@ func (x *AddForwardedRequest) GetRequest() *AddLayersRequest {
 	return nil
 }
 
+func (x *AddForwardedRequest) GetParentPublishedUnixMs() int64 {
+	if x != nil {
+		return x.ParentPublishedUnixMs
+	}
+	return 0
+}
+
+// Asks for a snapshot, even a deleted one. For a layer, the reply has only the creation time
+// of the latest snapshot of it, or of its nearest ancestor that has had one.
+type LookUpAgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpAgeRequest) Reset() {
+	*x = LookUpAgeRequest{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpAgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpAgeRequest) ProtoMessage() {}
+
+func (x *LookUpAgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpAgeRequest.ProtoReflect.Descriptor instead.
+func (*LookUpAgeRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LookUpAgeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Which of these forwarded tokens have no record on the shard, and can never get one?
 type SettleForwardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -87,7 +141,7 @@ type SettleForwardsRequest struct {
 
 func (x *SettleForwardsRequest) Reset() {
 	*x = SettleForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +153,7 @@ func (x *SettleForwardsRequest) String() string {
 func (*SettleForwardsRequest) ProtoMessage() {}
 
 func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +166,7 @@ func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleForwardsRequest.ProtoReflect.Descriptor instead.
 func (*SettleForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SettleForwardsRequest) GetShard() uint32 {
@@ -138,7 +192,7 @@ type SettleForwardsResponse struct {
 
 func (x *SettleForwardsResponse) Reset() {
 	*x = SettleForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +204,7 @@ func (x *SettleForwardsResponse) String() string {
 func (*SettleForwardsResponse) ProtoMessage() {}
 
 func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +217,7 @@ func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleForwardsResponse.ProtoReflect.Descriptor instead.
 func (*SettleForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SettleForwardsResponse) GetSettled() [][]byte {
@@ -184,7 +238,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +250,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +263,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -234,7 +288,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +300,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +313,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type CountShardsResponse struct {
@@ -271,7 +325,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +337,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +350,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -318,7 +372,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +384,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +397,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -377,7 +431,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +443,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +456,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -430,7 +484,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +496,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +509,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -485,7 +539,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +551,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +564,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -558,7 +612,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +624,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +637,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -608,7 +662,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +674,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +687,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -646,7 +700,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +712,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +725,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -691,7 +745,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +757,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +770,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -747,7 +801,7 @@ type SettleShardRequest struct {
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +813,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +826,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -818,7 +872,7 @@ type SettleShardResponse struct {
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +884,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +897,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -907,7 +961,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +973,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +986,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Link) GetToken() []byte {
@@ -971,7 +1025,7 @@ type RemindRequest struct {
 
 func (x *RemindRequest) Reset() {
 	*x = RemindRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1037,7 @@ func (x *RemindRequest) String() string {
 func (*RemindRequest) ProtoMessage() {}
 
 func (x *RemindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1050,7 @@ func (x *RemindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindRequest.ProtoReflect.Descriptor instead.
 func (*RemindRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemindRequest) GetShard() uint32 {
@@ -1052,7 +1106,7 @@ type RemindResponse struct {
 
 func (x *RemindResponse) Reset() {
 	*x = RemindResponse{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1118,7 @@ func (x *RemindResponse) String() string {
 func (*RemindResponse) ProtoMessage() {}
 
 func (x *RemindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1131,7 @@ func (x *RemindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindResponse.ProtoReflect.Descriptor instead.
 func (*RemindResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemindResponse) GetUnheld() []*Link {
@@ -1112,7 +1166,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1178,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1191,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -1163,7 +1217,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1229,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1242,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -1207,7 +1261,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1273,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1286,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -1246,7 +1300,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1312,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1325,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -1297,7 +1351,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1363,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1376,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -1344,7 +1398,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1410,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1423,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -1410,7 +1464,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1476,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1489,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -1461,7 +1515,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1527,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1540,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1506,7 +1560,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1572,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1585,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1558,7 +1612,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1624,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1637,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1611,7 +1665,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1677,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1690,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1664,7 +1718,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1730,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1743,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1714,7 +1768,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1780,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1793,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1753,7 +1807,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1819,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1832,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1805,7 +1859,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1871,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1884,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1852,10 +1906,13 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"d\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x9d\x01\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\"E\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
+	"\x18parent_published_unix_ms\x18\x0e \x01(\x03R\x15parentPublishedUnixMs\"\"\n" +
+	"\x10LookUpAgeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"E\n" +
 	"\x15SettleForwardsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
@@ -1962,7 +2019,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\x85\r\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc8\r\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -1982,6 +2039,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
+	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12A\n" +
 	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -1999,119 +2057,123 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
-	(*SettleForwardsRequest)(nil),     // 1: tidemark.v1.SettleForwardsRequest
-	(*SettleForwardsResponse)(nil),    // 2: tidemark.v1.SettleForwardsResponse
-	(*PinForLinkRequest)(nil),         // 3: tidemark.v1.PinForLinkRequest
-	(*CountShardsRequest)(nil),        // 4: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 5: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 6: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 7: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 8: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 9: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 10: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 11: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 12: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 13: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 14: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 15: tidemark.v1.SettleShardResponse
-	(*Link)(nil),                      // 16: tidemark.v1.Link
-	(*RemindRequest)(nil),             // 17: tidemark.v1.RemindRequest
-	(*RemindResponse)(nil),            // 18: tidemark.v1.RemindResponse
-	(*FindLinksRequest)(nil),          // 19: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),         // 20: tidemark.v1.FindLinksResponse
-	(*DescribeNodeRequest)(nil),       // 21: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 22: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 23: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 24: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 25: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 26: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 27: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 28: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 29: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 30: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 31: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 32: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 33: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 34: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 35: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 36: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 37: tidemark.v1.Relative
-	(*Hold)(nil),                      // 38: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 39: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 40: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 41: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 42: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 43: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 44: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 45: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 46: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 47: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 48: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 49: tidemark.v1.ListSnapshotsResponse
+	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
+	(*SettleForwardsRequest)(nil),     // 2: tidemark.v1.SettleForwardsRequest
+	(*SettleForwardsResponse)(nil),    // 3: tidemark.v1.SettleForwardsResponse
+	(*PinForLinkRequest)(nil),         // 4: tidemark.v1.PinForLinkRequest
+	(*CountShardsRequest)(nil),        // 5: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),       // 6: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                 // 7: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 8: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 9: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 10: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 11: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 12: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 13: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 14: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 15: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 16: tidemark.v1.SettleShardResponse
+	(*Link)(nil),                      // 17: tidemark.v1.Link
+	(*RemindRequest)(nil),             // 18: tidemark.v1.RemindRequest
+	(*RemindResponse)(nil),            // 19: tidemark.v1.RemindResponse
+	(*FindLinksRequest)(nil),          // 20: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),         // 21: tidemark.v1.FindLinksResponse
+	(*DescribeNodeRequest)(nil),       // 22: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 23: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 24: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 25: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 26: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 27: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 28: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 29: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 30: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 31: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 32: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 33: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 34: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 36: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 37: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 38: tidemark.v1.Relative
+	(*Hold)(nil),                      // 39: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 40: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 41: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 42: tidemark.v1.Holder
+	(*ReleaseRequest)(nil),            // 43: tidemark.v1.ReleaseRequest
+	(*AddLayersResponse)(nil),         // 44: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 45: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 46: tidemark.v1.ReleaseResponse
+	(*NodeStatus)(nil),                // 47: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 48: tidemark.v1.ListSuspectsResponse
+	(*Snapshot)(nil),                  // 49: tidemark.v1.Snapshot
+	(*ListHoldsResponse)(nil),         // 50: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 51: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	35, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	6,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	36, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	16, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
-	16, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
-	16, // 5: tidemark.v1.RemindResponse.orphaned:type_name -> tidemark.v1.Link
-	16, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	16, // 7: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	24, // 8: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	37, // 9: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	38, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	34, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	39, // 12: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	40, // 13: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	41, // 14: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	36, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	7,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	37, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	17, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
+	17, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
+	17, // 5: tidemark.v1.RemindResponse.orphaned:type_name -> tidemark.v1.Link
+	17, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	17, // 7: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	25, // 8: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	38, // 9: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	39, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	35, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	40, // 12: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	41, // 13: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	42, // 14: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	0,  // 15: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	1,  // 16: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	3,  // 17: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	42, // 18: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	4,  // 19: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	6,  // 20: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	8,  // 21: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	10, // 22: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	12, // 23: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	14, // 24: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	17, // 25: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
-	19, // 26: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	21, // 27: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	22, // 28: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	25, // 29: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	27, // 30: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	29, // 31: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	30, // 32: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	30, // 33: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	32, // 34: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	33, // 35: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	43, // 36: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	2,  // 37: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	44, // 38: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	45, // 39: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	5,  // 40: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	7,  // 41: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	9,  // 42: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	11, // 43: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	13, // 44: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	15, // 45: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	18, // 46: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
-	20, // 47: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	46, // 48: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	23, // 49: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	26, // 50: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	28, // 51: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	47, // 52: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	31, // 53: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	31, // 54: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	48, // 55: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	49, // 56: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	36, // [36:57] is the sub-list for method output_type
-	15, // [15:36] is the sub-list for method input_type
+	2,  // 16: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	4,  // 17: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	43, // 18: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
+	5,  // 19: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	7,  // 20: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	9,  // 21: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	11, // 22: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	13, // 23: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	15, // 24: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	18, // 25: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	20, // 26: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	22, // 27: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	23, // 28: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	26, // 29: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	28, // 30: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	30, // 31: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 32: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	31, // 33: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	31, // 34: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	33, // 35: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	34, // 36: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	44, // 37: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	3,  // 38: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	45, // 39: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	46, // 40: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	6,  // 41: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	8,  // 42: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	10, // 43: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	12, // 44: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	14, // 45: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	16, // 46: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	19, // 47: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	21, // 48: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	47, // 49: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	24, // 50: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	27, // 51: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	29, // 52: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	48, // 53: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	49, // 54: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	32, // 55: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	32, // 56: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	50, // 57: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	51, // 58: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	37, // [37:59] is the sub-list for method output_type
+	15, // [15:37] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2131,7 +2193,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

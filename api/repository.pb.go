@@ -542,10 +542,10 @@ type Snapshot struct {
 	Head          string                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty means "default"
 	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"` // a retry that comes after the deletion says so; it never publishes again
-	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`   // of the whole chain, shared layers too; only in a listing with `sizes`
-	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"` // the number of layers, likewise
+	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // a retry that comes after the deletion says so; it never publishes again
+	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"` // decided by the catalog; see `follows` and `copy_of` in PublishRequest
+	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`                                          // of the whole chain, shared layers too; only in a listing with `sizes`
+	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                        // the number of layers, likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,12 +1787,19 @@ func (x *GetLayerResponse) GetLayer() *Layer {
 }
 
 type PublishRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Head          string                 `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	Namespace     string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Token     string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Holder    string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Head      string                 `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Namespace string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Labels    map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A snapshot is always younger than those of its ancestors. This names one more snapshot
+	// to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+	// Set it when a checkpoint does not descend from the one before, as after a merge.
+	Follows string `protobuf:"bytes,6,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The ID of a snapshot that has the same content, namespace and labels. The new one keeps
+	// its age. If it has been deleted, the request is refused with snapshot_deleted.
+	CopyOf        string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,6 +1869,20 @@ func (x *PublishRequest) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *PublishRequest) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetCopyOf() string {
+	if x != nil {
+		return x.CopyOf
+	}
+	return ""
+}
+
 type PublishResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -1911,6 +1932,7 @@ func (x *PublishResponse) GetSnapshot() *Snapshot {
 type DeleteSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	ReplacedBy    string                 `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the ID of a copy that takes its place, as in a squash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1952,8 +1974,17 @@ func (x *DeleteSnapshotRequest) GetSnapshot() string {
 	return ""
 }
 
+func (x *DeleteSnapshotRequest) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
 type DeleteSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedBy    string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // as given by the request that deleted it, which may be an earlier one
+	Unknown       bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                        // it never existed or is forgotten, so nobody knows what replaced it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +2017,20 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DeleteSnapshotResponse) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+func (x *DeleteSnapshotResponse) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type GetSnapshotRequest struct {
@@ -2629,8 +2674,9 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 type GetTopologyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
-	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`     // URLs
-	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"` // a URL for each shard, in order; empty while unknown
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                              // URLs
+	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                          // a URL for each shard, in order; empty while unknown
+	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the clock of the node that answered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2684,6 +2730,13 @@ func (x *GetTopologyResponse) GetLeaders() []string {
 		return x.Leaders
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // The typed detail on every error.
@@ -2862,21 +2915,28 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fGetLayerRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xec\x01\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x9f\x02\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\tR\x04head\x12\x1c\n" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12?\n" +
-	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x12\x18\n" +
+	"\afollows\x18\x06 \x01(\tR\afollows\x12\x17\n" +
+	"\acopy_of\x18\a \x01(\tR\x06copyOf\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"3\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"T\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x18\n" +
-	"\x16DeleteSnapshotResponse\"0\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\vreplaced_by\x18\x02 \x01(\tR\n" +
+	"replacedBy\"S\n" +
+	"\x16DeleteSnapshotResponse\x12\x1f\n" +
+	"\vreplaced_by\x18\x01 \x01(\tR\n" +
+	"replacedBy\x12\x18\n" +
+	"\aunknown\x18\x02 \x01(\bR\aunknown\"0\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"r\n" +
 	"\x13GetSnapshotResponse\x121\n" +
@@ -2919,13 +2979,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x11ListNamesResponse\x12'\n" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x14\n" +
-	"\x12GetTopologyRequest\"e\n" +
+	"\x12GetTopologyRequest\"\x85\x01\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
 	"repository\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
-	"\aleaders\x18\x03 \x03(\tR\aleaders\"%\n" +
+	"\aleaders\x18\x03 \x03(\tR\aleaders\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\"%\n" +
 	"\vErrorDetail\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason*\x8b\x01\n" +
 	"\n" +

@@ -132,15 +132,32 @@ func (d *Draft) Seal(ctx context.Context) error {
 // If ctx ends first, the snapshot may or may not exist. Calling Publish again
 // with the same arguments repeats the token, and so never makes a second one.
 func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
+	return d.PublishWith(ctx, PublishOptions{Namespace: namespace, Labels: labels})
+}
+
+// PublishOptions describe a new snapshot.
+type PublishOptions struct {
+	Namespace string
+	Labels    map[string]string
+	// Follows is the ID of the previous checkpoint, or of its head layer, if the
+	// new one does not descend from it. The new one then counts as younger.
+	Follows string
+	// CopyOf is the ID of a snapshot with the same content, namespace and labels.
+	// The new one keeps its age, and is refused if it has been deleted.
+	CopyOf string
+}
+
+// PublishWith is Publish with all of its options.
+func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
 	if err := d.Upload(ctx); err != nil {
 		return nil, err
 	}
 	d.mu.Lock()
 	req := d.publish
-	if req == nil || req.Namespace != namespace || !maps.Equal(req.Labels, labels) {
+	if req == nil || req.Namespace != o.Namespace || !maps.Equal(req.Labels, o.Labels) || req.Follows != o.Follows || req.CopyOf != o.CopyOf {
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(),
-			Namespace: namespace, Labels: maps.Clone(labels),
+			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf,
 		}
 		d.publish = req
 	}

@@ -94,7 +94,7 @@ func (c *codec) kind(v *string) {
 	}
 }
 
-// flags packs up to seven booleans into a byte.
+// flags packs up to eight booleans into a byte. The eighth, if set, takes a second one.
 func (c *codec) flags(flags ...*bool) {
 	var bits uint8
 	for i, f := range flags {

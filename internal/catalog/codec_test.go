@@ -24,7 +24,7 @@ func FuzzRows(f *testing.F) {
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, keeps: 99, Spec: Spec{Kind: "disk", Size: 4096}},
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, isLink: true, above: "copies", skip: 3},
 		&Snapshot{Namespace: "default", Labels: []Label{{"a", "b"}}},
-		&Snapshot{Namespace: "default", late: 90_000, ticket: 7},
+		&Snapshot{Namespace: "default", Created: 90_000, ticket: 7},
 		&record{outcome: renamed, shard: 1, serial: 2},
 		&record{outcome: held, serial: 1, holder: 2, layer: 3},
 		&tombstones{layers: []uint64{1, 2}},

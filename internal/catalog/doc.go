@@ -73,6 +73,7 @@ func (r Refusal) Error() string {
 
 // These errors decide nothing, and the request may be sent again.
 var (
-	ErrFutureToken = errors.New("the token is from the future; check the clocks of the caller and the nodes")
-	ErrUnchecked   = errors.New("the store has not said whether the layer's bytes are there")
+	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
+	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")
+	ErrUnchecked       = errors.New("the store has not said whether the layer's bytes are there")
 )

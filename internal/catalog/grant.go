@@ -103,6 +103,10 @@ type Add struct {
 	Request
 	Parent ids.Layer
 	Specs  []Spec
+
+	// ParentPublished comes with a forwarded request: it is LastPublished of
+	// the parent, which only the parent's shard knows.
+	ParentPublished int64
 }
 
 // Added is the answer to an Add: the layers and their hold or, if Forwarded,
@@ -226,11 +230,11 @@ type Publish struct {
 	Head      ids.Layer
 	Namespace string
 	Labels    []Label
-}
 
-// promptly is how close to its token's time, in milliseconds, a publish needs
-// no time of its own.
-const promptly = 1000
+	// What other shards have said about the snapshots that the request names.
+	After  int64     // the creation time of the one that it follows, or 0
+	CopyOf *Original // nil unless it is a copy
+}
 
 // Publish seals the head if need be, and makes it a snapshot.
 func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
@@ -242,9 +246,13 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return record{}, err
 		}
-		if late := tx.env.Now - req.Token.UnixMilli(); late > promptly {
-			s.late = late
+		head, _ := tx.row(req.Head.Serial)
+		created, err := tx.creationTime(req, head)
+		if err != nil {
+			return record{}, err
 		}
+		s.Created = created
+		tx.notePublished(&head, created)
 		return tx.publish(s, tx.newSerial()), nil
 	})
 	if err != nil {
@@ -257,7 +265,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 	if gone == nil {
 		return today, nil
 	}
-	s.ID, s.Deleted, s.late = today.ID, gone != nil, today.late
+	s.ID = today.ID
+	s.Deleted = true
+	s.Created = today.Created
 	return s, nil
 }
 
@@ -271,6 +281,22 @@ func (tx *Tx) publish(s Snapshot, serial uint64) record {
 	}
 	tx.State.Counts.Snapshots++
 	return record{outcome: published, serial: serial}
+}
+
+// ReplaceSnapshot is DeleteSnapshot in favour of a copy, which the tombstone
+// then names. It tells the maker of the copy whether somebody else's deletion
+// came first, and tells a later deletion that the data lives on.
+func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
+	if _, err := tx.Snapshot(id); err != nil {
+		return 0
+	}
+	toClear = tx.DeleteSnapshot(id, cleared)
+	if toClear == 0 && by.Serial != 0 {
+		tombstone, _ := tx.Snapshot(id)
+		tombstone.ReplacedBy = by
+		tx.put(snapshotKey(id.Serial), &tombstone)
+	}
+	return toClear
 }
 
 // DeleteSnapshot drops a head, if it is there. Holds on its chain stay. If

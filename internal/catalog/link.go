@@ -46,6 +46,9 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if int(parent.depth)+len(req.Specs) > MaxDepth {
 			return record{}, ChainTooDeep
 		}
+		if parent.isLink {
+			tx.notePublished(&parent, req.ParentPublished)
+		}
 		return tx.stack(req, parent), nil
 	})
 	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {

@@ -16,6 +16,9 @@ type memo struct {
 	// began has it at the start of the epoch.
 	deletedAt [1 << 15]uint64
 	began     uint64
+	// confirmedStart is the time at uptime 0, as of the last request whose
+	// caller's clock agreed with the node's. It is 0 until there has been one.
+	confirmedStart int64
 }
 
 func slot[T any](table []T, n uint64) *T { return &table[n%uint64(len(table))] }

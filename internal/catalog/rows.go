@@ -54,6 +54,10 @@ type Layer struct {
 	stray bool   // adopted from the bucket; it keeps nothing
 	end   *end   // once it is condemned, unless it was never more than a stray
 
+	// published is the creation time of its latest snapshot, or 0. A link has
+	// the time that the snapshots of its children must come after. See age.go.
+	published int64
+
 	// Copies of ancestors, and the row that has those above them; see chain.go.
 	// A live link has its whole chain here.
 	above string
@@ -69,9 +73,13 @@ type Layer struct {
 func (l *Layer) fields(c *codec) {
 	child, copies, skips := l.keeps != 0, l.above != "", l.skip != 0
 	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
+	published := l.published != 0
 	number(c, &l.State)
-	c.flags(&l.isLink, &l.Filler, &l.stray, &child, &foreign, &copies, &skips)
+	c.flags(&l.isLink, &l.Filler, &l.stray, &child, &foreign, &copies, &skips, &published)
 	number(c, &l.depth)
+	if published {
+		number(c, &l.published)
+	}
 	if child {
 		older(c, l.ID.Serial, &l.keeps)
 	}
@@ -124,22 +132,29 @@ type Snapshot struct {
 	Namespace string
 	Labels    []Label // sorted by name
 	Deleted   bool
+	Created   int64 // Unix milliseconds; see age.go
+
+	// ReplacedBy is the copy in favour of which it was deleted, if any.
+	ReplacedBy ids.Snapshot
 
 	token  ids.Token
-	late   int64  // how much later than its token it was published, if that matters
 	ticket uint64 // the latest under which it may have been named; see name.go
 }
 
-// Created returns when it was published, in Unix milliseconds. That is the time
-// in its token, which the row has anyway, unless the node's clock was well
-// ahead of it. So one wrong clock cannot make a snapshot look old.
-func (s *Snapshot) Created() int64 { return s.token.UnixMilli() + s.late }
-
 func (s *Snapshot) fields(c *codec) {
-	late, stamped := s.late != 0, s.ticket != 0
-	c.flags(&s.Deleted, &late, &stamped)
-	if late {
-		number(c, &s.late)
+	// The time of creation is stored as its distance from that of the token.
+	late := s.Created - s.token.UnixMilli()
+	isLate := late != 0
+	stamped := s.ticket != 0
+	replaced := s.ReplacedBy.Serial != 0
+	c.flags(&s.Deleted, &isLate, &stamped, &replaced)
+	if isLate {
+		number(c, &late)
+	} else {
+		late = 0
+	}
+	if replaced {
+		snapshotID(&s.ReplacedBy, c)
 	}
 	if stamped {
 		number(c, &s.ticket)
@@ -147,6 +162,7 @@ func (s *Snapshot) fields(c *codec) {
 	s.Head.Shard = s.ID.Shard
 	older(c, s.ID.Serial, &s.Head.Serial)
 	c.fixed(s.token[:])
+	s.Created = s.token.UnixMilli() + late
 	c.text(&s.Namespace)
 	list(c, &s.Labels, func(l *Label, c *codec) {
 		c.text(&l.Name)

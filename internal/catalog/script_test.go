@@ -43,6 +43,7 @@ type script struct {
 	order     *arbiter.Order
 	wall      time.Time
 	monotonic time.Duration
+	hostSkew  time.Duration // how far the callers' clock is ahead of the true time
 
 	holder    ids.Holder
 	tokens    map[string]ids.Token
@@ -92,7 +93,7 @@ func (s *script) decide(f func(*catalog.Tx)) {
 // request makes the token, at the true time, when it is first named.
 func (s *script) request(words []string) catalog.Request {
 	if _, made := s.tokens[words[1]]; !made {
-		now := start.Add(s.monotonic)
+		now := start.Add(s.monotonic + s.hostSkew)
 		s.tokens[words[1]] = ids.TokenAt(now.UnixMilli(), 0, uint64(len(s.tokens)))
 	}
 	sum := sha256.Sum256([]byte(strings.Join(words, " ")))
@@ -135,6 +136,9 @@ func (s *script) run(words []string) (out string) {
 		return strings.Join(states, " ")
 	case "future":
 		s.tokens[words[1]] = ids.TokenAt(s.wall.AddDate(1, 0, 0).UnixMilli(), 0, 0)
+		return "ok"
+	case "hostclock":
+		s.hostSkew, _ = time.ParseDuration(words[1])
 		return "ok"
 	case "forge":
 		s.holder = ids.Holder{}

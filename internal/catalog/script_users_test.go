@@ -90,7 +90,7 @@ func (s *script) find(tx *catalog.Tx, words []string) string {
 
 func (s *script) age(tx *catalog.Tx, name string) (string, error) {
 	snapshot, err := tx.Snapshot(s.snapshots[name])
-	return start.Add(s.monotonic).Sub(time.UnixMilli(snapshot.Created())).String(), err
+	return start.Add(s.monotonic).Sub(time.UnixMilli(snapshot.Created)).String(), err
 }
 
 func (s *script) watchCommand(tx *catalog.Tx, command string) (string, error) {

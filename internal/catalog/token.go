@@ -105,6 +105,7 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	}
 	if req.Holder.Number != linkHolder { // only hosts vouch for the time
 		tx.State.pace.witness(req.Token.UnixMilli() - tx.env.Uptime)
+		tx.compareClocks(req.Token)
 	}
 	rec, err := decide()
 	if refusal, ok := errors.AsType[Refusal](err); ok {

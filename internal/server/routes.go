@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -76,7 +77,7 @@ func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.L
 }
 
 func (c calls) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	topology := &api.GetTopologyResponse{Repository: string(c.repository), Nodes: c.engine.Nodes()}
+	topology := &api.GetTopologyResponse{Repository: string(c.repository), Nodes: c.engine.Nodes(), NowUnixMs: time.Now().UnixMilli()}
 	for id := range c.engine.Shards() {
 		topology.Leaders = append(topology.Leaders, c.engine.Leader(ids.Shard(id)))
 	}
@@ -148,6 +149,10 @@ func (c calls) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (
 
 func (c calls) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	return via((*Local).ListHosts, (*peer).ListHosts).on(ctx, c, 0, req)
+}
+
+func (c calls) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	return via((*Local).LookUpAge, (*peer).LookUpAge).byID(ctx, c, "id", req.Id, req)
 }
 
 func (c calls) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {

@@ -28,7 +28,12 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return nil, err
 	}
 	if added.Forwarded {
-		return s.Peers.AddForwarded(ctx, &api.AddForwardedRequest{Shard: uint32(added.To), Request: req})
+		view := s.Arbiter.Committed()
+		published := view.LastPublished(add.Parent)
+		if view.Err() != nil {
+			return nil, view.Err()
+		}
+		return s.Peers.AddForwarded(ctx, &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published})
 	}
 	return s.addedReply(ctx, req, added)
 }

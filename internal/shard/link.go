@@ -16,6 +16,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	if err != nil {
 		return nil, err
 	}
+	add.ParentPublished = req.ParentPublishedUnixMs
 	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})

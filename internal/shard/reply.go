@@ -89,7 +89,7 @@ func holdReply(h catalog.Hold, holder string) *api.Hold {
 }
 
 func snapshotReply(s catalog.Snapshot) *api.Snapshot {
-	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created()}
+	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))
 	}

@@ -17,11 +17,22 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		Head:      field(f, "head", req.Head, ids.ParseLayer),
 		Namespace: f.namespace(req.Namespace),
 		Labels:    f.labels(req.Labels),
-		Request:   f.request(req.Token, req.Holder),
 	}
+	optional(f, "follows", req.Follows, parseFollows)
+	optional(f, "copy_of", req.CopyOf, ids.ParseSnapshot)
+	if req.Follows != "" && req.CopyOf != "" {
+		f.reject("follows", "a copy keeps the age of its original, so it cannot follow anything")
+	}
+	publish.Request = f.request(req.Token, req.Holder)
 	if f.err != nil {
 		return nil, f.err
 	}
+	original, err := s.original(ctx, req, publish.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	publish.CopyOf = original
+	publish.After = s.timeToFollow(ctx, req.Follows)
 	snapshot, err := sealing(ctx, s, publish.Head, func(tx *catalog.Tx, verdicts catalog.Verdicts) (catalog.Snapshot, error) {
 		return tx.Publish(publish, verdicts)
 	})
@@ -35,6 +46,10 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	f := newForm("delete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	replacement := optional(f, "replaced_by", req.ReplacedBy, ids.ParseSnapshot)
+	if replacement == id {
+		f.reject("replaced_by", "a snapshot cannot replace itself")
+	}
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -46,10 +61,13 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
 				return 0, err
 			}
-			return tx.DeleteSnapshot(id, cleared), nil
+			return tx.ReplaceSnapshot(id, replacement, cleared), nil
 		})
+		if err != nil {
+			return nil, err
+		}
 		if ticket == 0 {
-			return &api.DeleteSnapshotResponse{}, err
+			return s.deletedReply(id)
 		}
 		if _, err := s.Peers.ClearSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: ticket}); api.ReasonOf(err) == api.SnapshotNamed {
 			return nil, catalog.SnapshotNamed
@@ -59,6 +77,17 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		last = ticket
 	}
 	return nil, errors.New("the snapshot is being named")
+}
+
+// deletedReply reads the tombstone of a snapshot, which never changes.
+func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
+	view := s.Arbiter.Committed()
+	tombstone, err := view.Snapshot(id)
+	reply := &api.DeleteSnapshotResponse{Unknown: err == catalog.UnknownSnapshot}
+	if tombstone.ReplacedBy.Serial != 0 {
+		reply.ReplacedBy = tombstone.ReplacedBy.String()
+	}
+	return reply, view.Err()
 }
 
 // GetSnapshot reads a snapshot and its chain in one decision.

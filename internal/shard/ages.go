@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// lookUpTimeout bounds how long a publish waits for another shard.
+const lookUpTimeout = 2 * time.Second
+
+// LookUpAge tells another shard's publish about the snapshot or layer that it names.
+func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	if layer, err := ids.ParseLayer(req.Id); err == nil {
+		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
+			return &api.Snapshot{CreatedUnixMs: view.LastPublished(layer)}, nil
+		})
+	}
+	f := newForm("age")
+	id := field(f, "id", req.Id, ids.ParseSnapshot)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
+		snapshot, err := view.Snapshot(id)
+		if err == catalog.UnknownSnapshot {
+			return nil, err
+		}
+		return snapshotReply(snapshot), nil
+	})
+}
+
+func (s *Shard) askForAge(ctx context.Context, id string) (*api.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	return s.Peers.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
+}
+
+// parseFollows checks the ID of a snapshot or a layer.
+func parseFollows(id string) (string, error) {
+	if _, err := ids.ParseLayer(id); err == nil {
+		return id, nil
+	}
+	_, err := ids.ParseSnapshot(id)
+	return id, err
+}
+
+// timeToFollow returns the time that a new snapshot must come after, or 0. A
+// checkpoint does not fail for want of it: the present is later anyway, unless
+// several clocks are wrong at once.
+func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
+	if follows == "" {
+		return 0
+	}
+	earlier, _ := s.askForAge(ctx, follows)
+	return earlier.GetCreatedUnixMs()
+}
+
+// original looks up the snapshot that a publish claims to copy. What it finds
+// is left to the decision, because a retry must get its first answer even if
+// the original has since been deleted, or its shard is down (I8).
+func (s *Shard) original(ctx context.Context, req *api.PublishRequest, namespace string) (*catalog.Original, error) {
+	if req.CopyOf == "" {
+		return nil, nil
+	}
+	found, err := s.askForAge(ctx, req.CopyOf)
+	switch {
+	case api.ReasonOf(err) == api.NotFound:
+		return &catalog.Original{Refusal: catalog.UnknownSnapshot}, nil
+	case err != nil:
+		return &catalog.Original{}, nil
+	case found.Deleted:
+		return &catalog.Original{Refusal: catalog.SnapshotDeleted}, nil
+	case found.Namespace != namespace || !maps.Equal(found.Labels, req.Labels):
+		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
+	}
+	return &catalog.Original{Created: found.CreatedUnixMs}, nil
+}
