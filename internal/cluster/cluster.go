@@ -23,20 +23,11 @@ func (p Position) Before(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
 }
 
-// The high bits of a term count a shard's forced starts, so that whatever
-// follows one outranks all that the absent replicas can have done.
-const eraShift = 32
-
-// Era returns how many forced starts came before a term.
-func Era(term uint64) uint64 { return term >> eraShift }
-
-// NextEra returns the first term of the era after that of term.
-func NextEra(term uint64) uint64 { return (Era(term) + 1) << eraShift }
-
 // Members is a shard's list of replicas, from replica ID to node URL. Its maps
 // are never changed once it is shared.
 type Members struct {
-	Era uint64 `json:",omitempty"`
+	// Forced is how many forced starts came before the list.
+	Forced uint64 `json:",omitempty"`
 	// Version is the log index of the last change. It is 0 in a charter, which
 	// is the list that a shard is to be founded with.
 	Version uint64
@@ -62,7 +53,7 @@ func Charter(urls []string) Members {
 func Joined(id uint64) bool { return id >= firstJoiner }
 
 // NextID returns an ID that no replica of the shard has ever had.
-func (m Members) NextID() uint64 { return m.Era<<eraShift + firstJoiner + m.Version }
+func (m Members) NextID() uint64 { return m.Forced<<32 + firstJoiner + m.Version }
 
 // Removed reports whether a replica left the shard in this list or before it.
 func (m Members) Removed(id uint64) bool {
@@ -74,7 +65,7 @@ func (m Members) Supersedes(old Members) bool {
 	if len(old.Voters) == 0 {
 		return len(m.Voters) > 0
 	}
-	return Position{old.Era, old.Version}.Before(Position{m.Era, m.Version})
+	return Position{old.Forced, old.Version}.Before(Position{m.Forced, m.Version})
 }
 
 // At returns the ID of a node's replica, or 0.
@@ -119,6 +110,11 @@ type Replica struct {
 	// Heard is the version of a list that its node knew before the rest of this
 	// was read. It has sent nothing since to a replica which that list removed.
 	Heard uint64
+	// BelowFloor says that its log has not reached the floor of its pass.
+	BelowFloor bool `json:",omitempty"`
+	// Refilling says that it started with an empty log, and has not caught up
+	// since. Unlike BelowFloor, this outlasts a restart.
+	Refilling bool `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
@@ -140,6 +136,7 @@ type Report struct {
 	Zone             string `json:",omitempty"`
 	Shards, Replicas int    // from its configuration
 	Full             bool   `json:",omitempty"` // its disk is
+	Stopping         bool   `json:",omitempty"` // it has begun a clean stop
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
@@ -172,7 +169,7 @@ func (v View) replica(shard ids.Shard, id uint64, url string) Replica {
 // Leader returns the live node that leads a shard in the highest term, or "".
 func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 	for at, node := range v.Nodes {
-		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Era(r.Term) >= v.Members[shard].Era {
+		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Forced(r.Term) >= v.Members[shard].Forced {
 			url, term = at, r.Term
 		}
 	}

@@ -72,7 +72,7 @@ func TestOverride(t *testing.T) {
 		"b": {State: Waiting, Log: Position{3, 8}},
 		"c": {State: Damaged, Log: Position{3, 12}, Commit: 11},
 	}).Override(0)
-	if !stalled || o.Survivor != "a" || o.Committed != 11 || Era(o.Term) != 1 || !slices.Equal(o.Drop, []string{"c", "d", "e"}) {
+	if !stalled || o.Survivor != "a" || o.Committed != 11 || Forced(o.Term) != 1 || !slices.Equal(o.Drop, []string{"c", "d", "e"}) {
 		t.Errorf("got %+v, %v", o, stalled)
 	}
 }

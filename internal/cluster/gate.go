@@ -29,14 +29,20 @@ var ErrBlank = errors.New("no replica has a usable log")
 // Quorate reports whether a shard has a leader and enough running voters to
 // commit, and so to vouch for a replica that wants to start.
 func (v View) Quorate(shard ids.Shard) bool {
-	voters, running := v.Members[shard].Voters, 0
+	leader, _ := v.Leader(shard)
+	return leader != "" && v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running })
+}
+
+// majority reports whether more than half of a shard's voters count.
+func (v View) majority(shard ids.Shard, counts func(Node, Replica) bool) bool {
+	voters := v.Members[shard].Voters
+	counted := 0
 	for id, url := range voters {
-		if v.replica(shard, id, url).State == Running {
-			running++
+		if counts(v.Nodes[url], v.replica(shard, id, url)) {
+			counted++
 		}
 	}
-	leader, _ := v.Leader(shard)
-	return leader != "" && running > len(voters)/2
+	return counted > len(voters)/2
 }
 
 // Muster returns a pass once every voter has said what it holds, or else why
@@ -64,7 +70,7 @@ func (v View) Muster(shard ids.Shard, since time.Time) (Pass, error) {
 	if best.Log.Index == 0 {
 		return Pass{}, ErrBlank
 	}
-	if committed := v.committed(shard); best.Log.Index < committed || Era(best.Log.Term) < members.Era {
+	if committed := v.committed(shard); best.Log.Index < committed || Forced(best.Log.Term) < members.Forced {
 		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d", committed, best.Log.Index)
 	}
 	return Pass{Term: v.highestTerm(shard) + 1, Floor: best.Log}, nil
@@ -108,7 +114,7 @@ func (v View) committed(shard ids.Shard) uint64 {
 }
 
 func (v View) highestTerm(shard ids.Shard) uint64 {
-	term := v.Members[shard].Era << eraShift
+	term := v.Members[shard].Forced << forcedShift
 	for _, node := range v.Nodes {
 		term = max(term, node.Hosted[shard].Term)
 	}
@@ -124,7 +130,7 @@ func (v View) Chartered(shard ids.Shard) bool {
 			return false
 		}
 	}
-	return members.Era == 0 && members.Version <= uint64(len(members.Voters))
+	return members.Forced == 0 && members.Version <= uint64(len(members.Voters))
 }
 
 // An Override is a way to start a shard without waiting for all its voters.
@@ -138,7 +144,7 @@ type Override struct {
 	// beyond Log, the loss is certain.
 	Committed uint64
 	Drop      []string // the nodes whose replicas are given up
-	Term      uint64   // the first of the new era
+	Term      uint64   // the first after the forced start
 }
 
 // Override returns how a shard could be forced to start, unless it has a
@@ -151,7 +157,7 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	survivor, best := v.best(shard, func(Replica) bool { return true })
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
-		Drop: v.absent(shard, time.Time{}), Term: NextEra(v.highestTerm(shard)),
+		Drop: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
 	}
 	members := v.Members[shard]
 	for _, list := range []map[uint64]string{members.Voters, members.Learners} {

@@ -6,6 +6,8 @@ package engine
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -51,9 +53,21 @@ type Shard interface {
 	// durable, and returns within a few seconds whatever happens.
 	Commit(guard Guard, batch *Batch) (wait func() error)
 
-	// Era returns how often an operator has forced the shard to start, and so
-	// accepted a loss of commits. It is durable before any Begin that follows.
+	// Era returns a number that rises whenever the engine knows that the shard
+	// may have lost commits: an operator forced it to start, or it started while
+	// a majority of its replicas had lost their logs. It is 0 until then, may skip
+	// numbers, and is durable before any Begin that follows.
 	Era() uint64
+
+	// ColdStart identifies the latest cold start before the last successful Begin
+	// on this Shard. Call it after that Begin; it is then never 0.
+	//
+	// A cold start is one with no majority of the replicas running, and every way
+	// to a second history needs one: a copy of the disks, old disks, a restore, a
+	// founding or a forced start. Each gets a random value, so it differs from any
+	// that the rows can hold. A failover, a handover or a rolling restart that keeps
+	// a majority running leaves the value as it is.
+	ColdStart() uint64
 }
 
 // A Lead function arbitrates a shard until ctx ends.
@@ -66,6 +80,13 @@ type Engine interface {
 	// ends that call's context when it should stop. Calls for one shard do
 	// not overlap on one node, but may on different nodes.
 	Run(ctx context.Context, lead Lead) error
+
+	// Leave is called at a clean stop, while Run still works and the node still
+	// answers. It marks this node as stopping, and returns within a second with the
+	// shards that lose their majority when the stopping nodes are gone. If all nodes
+	// stop at once, those that return a shard are a majority of it until one of them
+	// ends its Run. A node that does not answer in time counts as gone.
+	Leave(ctx context.Context) []ids.Shard
 
 	// Leader returns the URL of the node that probably leads a shard, or "".
 	// It does not block.
@@ -84,3 +105,7 @@ type Engine interface {
 	// leads, such as replicas that differ, or nil.
 	Trouble(id ids.Shard) error
 }
+
+// NewColdStart returns a value for Shard.ColdStart that no other start has had.
+// It also fits a signed integer.
+func NewColdStart() uint64 { return rand.Uint64N(math.MaxInt64) + 1 }

@@ -26,12 +26,13 @@ type version struct {
 type ledger struct {
 	version
 	guard     engine.Guard
+	coldStart uint64              // counts them, since a random value would not replay
 	committed func(keys []string) // if anyone watches
 }
 
 func newLedger() ledger {
 	const degree = 6 // small nodes are cheap to copy
-	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}}
+	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}, coldStart: 1}
 }
 
 func (l *ledger) begin() uint64 {
@@ -80,6 +81,8 @@ type replica struct {
 	cutOff bool          // it learns only of its own commits
 	off    bool          // a forced start has left it behind
 	landed time.Duration // when its last commit takes effect
+
+	coldStart uint64 // the ledger's, at its last Begin
 }
 
 func (r *replica) learn(v version) {
@@ -131,6 +134,8 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 
 func (r *replica) Era() uint64 { return r.seen.era }
 
+func (r *replica) ColdStart() uint64 { return r.coldStart }
+
 func (r *replica) Begin(context.Context) (uint64, error) {
 	if r.w.sleep(r.w.hop()); r.w.chance(r.w.faults.CommitFails) {
 		r.w.after(r.w.late(), func() { r.ledger.begin() })
@@ -139,6 +144,7 @@ func (r *replica) Begin(context.Context) (uint64, error) {
 		return 0, errTimeout
 	}
 	r.learn(r.ledger.version)
+	r.coldStart = r.ledger.coldStart
 	return r.ledger.begin(), nil
 }
 

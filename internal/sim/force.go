@@ -119,6 +119,7 @@ func (w *world) force(c *cluster, table byte) {
 	}
 	// The nodes that knew of a later era than the log's may all be gone.
 	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1}
+	c.ledger.coldStart++
 	c.ledger.begin()
 	for _, n := range c.nodes {
 		n.replica.off, n.replica.cutOff = true, true

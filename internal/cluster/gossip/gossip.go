@@ -197,6 +197,33 @@ func (p *Peers) View() cluster.View {
 	return cluster.View{Nodes: nodes, Members: p.members}
 }
 
+// Poll returns a view in which every other node's report was asked for during the
+// call. A node that has not answered when ctx ends is not live in it.
+func (p *Peers) Poll(ctx context.Context) cluster.View {
+	view := p.View()
+	polled := maps.Clone(view.Nodes)
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for url, node := range view.Nodes {
+		if url == p.opts.Self.URL {
+			continue
+		}
+		calls.Go(func() {
+			var m message
+			node.Asked = time.Now()
+			err := p.opts.Self.Call(ctx, http.MethodGet, url+Path, &m)
+			node.Report = m.Report
+			node.Live = err == nil && m.URL == url
+			mu.Lock()
+			defer mu.Unlock()
+			polled[url] = node
+		})
+	}
+	calls.Wait()
+	view.Nodes = polled
+	return view
+}
+
 // Leader returns the node that probably leads a shard, or "". It takes no lock.
 func (p *Peers) Leader(shard ids.Shard) string { return (*p.leaders.Load())[shard] }
 

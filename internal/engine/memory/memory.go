@@ -17,10 +17,22 @@ type Shard struct {
 	mu    sync.Mutex
 	rows  *btree.Map[string, []byte]
 	guard engine.Guard
+
+	coldStart uint64
 }
 
 // New returns an empty shard.
-func New() *Shard { return &Shard{rows: new(btree.Map[string, []byte])} }
+func New() *Shard {
+	return &Shard{rows: new(btree.Map[string, []byte]), coldStart: engine.NewColdStart()}
+}
+
+// Copy returns a shard with the same rows after a cold start, as if it had been
+// started from a copy of this one's disks.
+func (s *Shard) Copy() *Shard {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Shard{rows: s.rows.Copy(), guard: engine.Guard{Epoch: s.guard.Epoch + 1}, coldStart: engine.NewColdStart()}
+}
 
 // Get implements engine.Reader.
 func (s *Shard) Get(key []byte) ([]byte, bool, error) {
@@ -52,6 +64,9 @@ func (s *Shard) Begin(context.Context) (uint64, error) {
 
 // Era implements engine.Shard.
 func (s *Shard) Era() uint64 { return 0 }
+
+// ColdStart implements engine.Shard.
+func (s *Shard) ColdStart() uint64 { return s.coldStart }
 
 // Commit implements engine.Shard.
 func (s *Shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {

@@ -3,6 +3,8 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -62,7 +64,7 @@ func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
 	for _, t := range tenures {
 		<-t.ended
 	}
-	e.leave(conn)
+	e.dropLeases(conn)
 }
 
 func (e *Engine) takeUp(ctx context.Context, id ids.Shard, lead engine.Lead) tenure {
@@ -80,7 +82,7 @@ func (e *Engine) takeUp(ctx context.Context, id ids.Shard, lead engine.Lead) ten
 
 // renew returns the connection to use next time, which is nil after an error.
 func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err error) {
-	// An exchange that is cut short would take with it the connection that leave needs.
+	// An exchange that is cut short would take with it the connection that dropLeases needs.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*leaseTerm)
 	defer cancel()
 	if conn == nil {
@@ -114,8 +116,32 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	return conn, nil
 }
 
-// leave gives up the leases, so that the others need not wait for them to run out.
-func (e *Engine) leave(conn *pgx.Conn) {
+// leavePatience is how long a stopping node waits for the database.
+const leavePatience = 800 * time.Millisecond
+
+// Leave implements engine.Engine. Nodes mark themselves one at a time, so when all
+// stop at once, exactly one finds that it is the last.
+func (e *Engine) Leave(ctx context.Context) []ids.Shard {
+	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	var staying int
+	var b pgx.Batch
+	b.Queue(`SELECT pg_advisory_xact_lock(hashtext('tidemark.renew'))`)
+	b.Queue(`UPDATE tidemark.nodes SET stopping = true WHERE url = $1`, e.Config.URL)
+	b.Queue(`SELECT count(*) FROM tidemark.nodes WHERE NOT stopping AND seen > now() - $1::interval`, leaseTerm).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&staying) })
+	err := e.pool.SendBatch(ctx, &b).Close()
+	if err != nil {
+		e.Log.Warn("cannot tell whether this is the last node", "error", err)
+	}
+	if err != nil || staying > 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(e.roster.Load().leaders))
+}
+
+// dropLeases gives up the leases, so that the others need not wait for them to run out.
+func (e *Engine) dropLeases(conn *pgx.Conn) {
 	if conn == nil {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 
 // selectPage reads the guard and some rows from one snapshot. With no rows it
 // gives the guard and nulls.
-const selectPage = `SELECT g.epoch, g.seq, r.key, r.value FROM tidemark.shards g LEFT JOIN
+const selectPage = `SELECT g.epoch, g.seq, g.token, r.key, r.value FROM tidemark.shards g LEFT JOIN
 	(SELECT * FROM %s WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) r ON true WHERE g.id = %d ORDER BY r.key`
 
 const (
@@ -33,6 +33,7 @@ type page struct {
 
 	rows  []row
 	guard engine.Guard
+	token uint64
 }
 
 // end returns the key up to which the page has every row.
@@ -47,7 +48,7 @@ func successor(key string) string { return key + "\x00" }
 
 func (p *page) decode(rows pgx.Rows) error {
 	var key, value []byte
-	_, err := pgx.ForEachRow(rows, []any{&p.guard.Epoch, &p.guard.Seq, &key, &value}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&p.guard.Epoch, &p.guard.Seq, &p.token, &key, &value}, func() error {
 		if key != nil {
 			both := string(key) + string(value)
 			p.rows = append(p.rows, row{both[:len(key)], both[len(key):]})
@@ -144,7 +145,7 @@ func (s *shard) fetch(db sender, b *pgx.Batch, p *page) error {
 	if err := db.SendBatch(ctx, b).Close(); err != nil {
 		return err
 	}
-	return s.await(ctx, p.guard)
+	return s.await(ctx, p.guard, p.token)
 }
 
 // fetchFirst fills a page from a new snapshot, and caches it unless a commit has overtaken it.

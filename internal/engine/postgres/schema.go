@@ -38,6 +38,7 @@ func (e *Engine) prepare(ctx context.Context) error {
 		var b pgx.Batch
 		b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())
 		b.Queue(`INSERT INTO tidemark.repository (name) VALUES ($1) ON CONFLICT DO NOTHING`, e.Repository)
+		b.Queue(`UPDATE tidemark.nodes SET stopping = false WHERE url = $1`, e.Config.URL) // its last run may have died while stopping
 		b.Queue(`SELECT name, (SELECT count(*) FROM tidemark.shards) FROM tidemark.repository`).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&owner, &shards) })
 		if err := tx.SendBatch(ctx, &b).Close(); err != nil {

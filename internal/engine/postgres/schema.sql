@@ -11,13 +11,22 @@ CREATE TABLE IF NOT EXISTS tidemark.repository (
 CREATE TABLE IF NOT EXISTS tidemark.shards (
     id    integer PRIMARY KEY,
     epoch bigint NOT NULL DEFAULT 0,
-    seq   bigint NOT NULL DEFAULT 0
+    seq   bigint NOT NULL DEFAULT 0,
+    -- A random value for each epoch. After a rollback, an epoch's number is used again.
+    token bigint NOT NULL DEFAULT 0,
+    -- The token of the first epoch after the latest cold start.
+    cold_start bigint NOT NULL DEFAULT 0,
+    -- Where the row was when a node last wrote it, and in which transaction. If either
+    -- is not so now, the row has been copied or restored, or the server has restarted.
+    home       text,
+    written_in xid
 ) WITH (fillfactor = 10);
 
 -- Leases only say who should try (I1), so a crash or a failover may lose them.
 CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.nodes (
     url  text PRIMARY KEY,
-    seen timestamptz NOT NULL
+    seen timestamptz NOT NULL,
+    stopping boolean NOT NULL DEFAULT false
 );
 CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.leases (
     shard integer PRIMARY KEY,
@@ -49,22 +58,38 @@ BEGIN
     END IF;
 END $$ LANGUAGE plpgsql;
 
+-- Names this run of this server, this database and the files of a shard's tables.
+-- A promoted standby, a recovery to a point in time and a copy of the disk are all
+-- other runs. A copy inside one server is another database, or has other files.
+CREATE OR REPLACE FUNCTION tidemark.home(shard integer) RETURNS text AS $$
+BEGIN
+    RETURN concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()),
+        (SELECT oid FROM pg_database WHERE datname = current_database()),
+        pg_relation_filenode('tidemark.shards'), pg_relation_filenode(('tidemark.rows_' || shard)::regclass));
+END $$ LANGUAGE plpgsql STABLE;
+
 -- Takes a new epoch. An earlier arbiter that froze in the middle of a commit
 -- would keep the guard's row locked, so its connection is ended first.
-CREATE OR REPLACE FUNCTION tidemark.begin_epoch(shard integer, standbys integer) RETURNS bigint AS $$
+CREATE OR REPLACE FUNCTION tidemark.begin_epoch(shard integer, new_token bigint, standbys integer)
+RETURNS TABLE (epoch bigint, cold_start bigint) AS $$
     SELECT tidemark.require_durable(standbys);
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
         WHERE datname = current_database() AND usename = current_user AND pid <> pg_backend_pid()
         AND application_name = current_setting('application_name');
-    UPDATE tidemark.shards SET epoch = epoch + 1, seq = 0 WHERE id = shard RETURNING epoch;
+    UPDATE tidemark.shards SET epoch = epoch + 1, seq = 0, token = new_token,
+        cold_start = CASE WHEN home = tidemark.home(shard) AND written_in = xmin THEN cold_start ELSE new_token END,
+        home = tidemark.home(shard), written_in = pg_current_xact_id()::xid
+        WHERE id = shard RETURNING epoch, cold_start;
 $$ LANGUAGE sql;
 
 -- Counts commits, or aborts their transaction if the guard does not match (I1).
-CREATE OR REPLACE FUNCTION tidemark.advance(shard integer, at_epoch bigint, at_seq bigint, commits integer, standbys integer)
+-- No epoch outlives a cold start.
+CREATE OR REPLACE FUNCTION tidemark.advance(shard integer, at_token bigint, at_seq bigint, commits integer, standbys integer)
 RETURNS void AS $$
 BEGIN
     PERFORM tidemark.require_durable(standbys);
-    UPDATE tidemark.shards SET seq = seq + commits WHERE id = shard AND epoch = at_epoch AND seq = at_seq;
+    UPDATE tidemark.shards SET seq = seq + commits, written_in = pg_current_xact_id()::xid
+        WHERE id = shard AND token = at_token AND seq = at_seq AND home = tidemark.home(shard) AND written_in = xmin;
     IF NOT FOUND THEN
         RAISE 'stale guard' USING ERRCODE = 'TM002';
     END IF;

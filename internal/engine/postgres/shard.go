@@ -32,6 +32,8 @@ type shard struct {
 
 	mu     sync.RWMutex
 	writer *writer // nil without an epoch
+	// lastToken and lastColdStart are those of the last writer.
+	lastToken, lastColdStart uint64
 	// acknowledged is the guard that the database is known to have made durable.
 	// The cache has the rows as they were then.
 	acknowledged engine.Guard
@@ -50,8 +52,16 @@ func (s *shard) close() {
 	s.writers.Wait()
 }
 
-// Era implements engine.Shard. A failover of the database is out of its sight.
+// Era implements engine.Shard. Whether a failover of the database lost commits is
+// out of its sight; the catalog finds that out after the cold start.
 func (s *shard) Era() uint64 { return 0 }
+
+// ColdStart implements engine.Shard. Every restart or failover of the database is one.
+func (s *shard) ColdStart() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.lastColdStart
+}
 
 // Begin implements engine.Shard. Each epoch has a connection of its own, so
 // that a commit whose outcome is unknown is the last of its epoch.
@@ -69,6 +79,8 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	// The budget must hold even if this node comes to lead every shard.
 	s.writer, s.cache = w, newCache(s.Config.CacheMiB<<20/max(s.Config.Shards, s.Shards()))
 	s.acknowledged = engine.Guard{Epoch: w.epoch}
+	s.lastToken = w.token
+	s.lastColdStart = w.coldStart
 	s.announce()
 	s.writers.Go(w.run)
 	return w.epoch, nil
@@ -109,13 +121,14 @@ func (s *shard) announce() {
 }
 
 // await waits until the commits that a read has seen are acknowledged.
-func (s *shard) await(ctx context.Context, seen engine.Guard) error {
+func (s *shard) await(ctx context.Context, seen engine.Guard, token uint64) error {
 	for {
 		s.mu.RLock()
 		at, moved, open := s.acknowledged, s.moved, s.writer != nil
+		ours := token == s.lastToken
 		s.mu.RUnlock()
 		switch {
-		case seen.Epoch != at.Epoch:
+		case !ours:
 			return errOtherEpoch
 		case seen.Seq <= at.Seq:
 			return nil

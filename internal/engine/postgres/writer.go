@@ -40,9 +40,13 @@ func (c *commit) decode(batch *engine.Batch) error {
 type writer struct {
 	*shard
 	epoch uint64
-	conn  *pgx.Conn
-	ctx   context.Context
-	stop  context.CancelFunc
+	token uint64 // tells this epoch from one with the same number in another history
+	// coldStart is the shard's, as the transaction that began the epoch saw it.
+	coldStart uint64
+
+	conn *pgx.Conn
+	ctx  context.Context
+	stop context.CancelFunc
 
 	wake  chan struct{}
 	queue []*commit // guarded by shard.mu
@@ -55,7 +59,7 @@ type writer struct {
 func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	w := &writer{shard: s, wake: make(chan struct{}, 1)}
+	w := &writer{shard: s, token: engine.NewColdStart(), wake: make(chan struct{}, 1)}
 	w.conn, err = s.connect(ctx, fmt.Sprint("arbiter of shard ", s.id), func(_ *pgconn.PgConn, n *pgconn.Notice) {
 		if n.SeverityUnlocalized == "WARNING" {
 			w.warning = fmt.Errorf("PostgreSQL warns: %s", n.Message)
@@ -66,8 +70,8 @@ func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 	}
 	w.warning = nil // one at the login is not about a commit
 	var b pgx.Batch
-	b.Queue(`SELECT tidemark.begin_epoch($1, $2)`, int(s.id), s.standbys()).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&w.epoch) })
+	b.Queue(`SELECT * FROM tidemark.begin_epoch($1, $2, $3)`, int(s.id), w.token, s.standbys()).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&w.epoch, &w.coldStart) })
 	if err := w.transact(ctx, &b); err != nil {
 		hangUp(w.conn)
 		return nil, err
@@ -141,7 +145,7 @@ func (w *writer) write(commits []*commit) error {
 	defer cancel()
 	guard := commits[0].guard
 	var b pgx.Batch
-	b.Queue(`SELECT tidemark.advance($1, $2, $3, $4, $5)`, int(w.id), guard.Epoch, guard.Seq, len(commits), w.standbys())
+	b.Queue(`SELECT tidemark.advance($1, $2, $3, $4, $5)`, int(w.id), w.token, guard.Seq, len(commits), w.standbys())
 	var writes []write
 	for _, c := range commits {
 		writes = append(writes, c.writes...)

@@ -190,7 +190,7 @@ func TestReplicasThatDifferAreTrouble(t *testing.T) {
 	r := n.engine.Load().running(0)
 	c.write(0, "z", "right")
 	machine, index := r.rows.Machine(0, 0), r.rows.Applied()
-	results, err := machine.Update([]sm.Entry{{Index: index + 1, Cmd: rows.Begin()}})
+	results, err := machine.Update([]sm.Entry{{Index: index + 1, Cmd: rows.Begin(1, 1)}})
 	c.must(err)
 	guard := engine.Guard{Epoch: uint64(results[0].Result.Data[7])}
 	_, err = machine.Update([]sm.Entry{{Index: index + 2, Cmd: rows.AppendCommit(nil, guard, put("zz", "wrong"))}})

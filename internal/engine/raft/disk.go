@@ -21,6 +21,7 @@ import (
 //	members                    the member lists that the node has heard of
 //	shard-3/replica-2/tandb    a replica's log
 //	shard-3/replica-2/rows     and its rows
+//	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a damaged or removed replica, until the shard has a leader
 //	shard-3/given-up-7-912     a replica from before a forced start, by the end of its log

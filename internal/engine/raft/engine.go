@@ -72,6 +72,7 @@ type Engine struct {
 	rebuilds *rate.Limiter
 	strain   strain
 	room     atomic.Int32
+	stopping atomic.Bool
 	stopped  atomic.Bool
 	rejoined atomic.Bool
 
@@ -186,7 +187,7 @@ func (e *Engine) running(shard ids.Shard) *replica {
 func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
-		Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
+		Stopping: e.stopping.Load(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -210,6 +211,19 @@ func (e *Engine) Rejoined() error {
 	}
 	e.rejoined.Store(true)
 	return nil
+}
+
+// leavePatience is how long a stopping node waits for the others' reports.
+const leavePatience = 800 * time.Millisecond
+
+// Leave implements engine.Engine. The node asks the others only after it has marked
+// itself, so of two that stop at once, at least one knows of the other.
+func (e *Engine) Leave(ctx context.Context) []ids.Shard {
+	e.stopping.Store(true)
+	e.peers.Announce()
+	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	return e.peers.Poll(ctx).StoppedBy(e.self.URL)
 }
 
 // Leader implements engine.Engine.

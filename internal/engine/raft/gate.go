@@ -68,7 +68,7 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 		}
 	}
 	view := k.e.peers.View()
-	pass, err := view.Muster(k.shard, since)
+	pass, err := k.muster(ctx, view, since)
 	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil {
 		return pass, err
 	}
@@ -78,15 +78,64 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 	if err := k.found(ctx, d, view.Members[k.shard]); err != nil {
 		return cluster.Pass{}, err
 	}
-	return k.e.peers.View().Muster(k.shard, since)
+	return k.muster(ctx, k.e.peers.View(), since)
+}
+
+// muster returns a pass whose term also says what kind of start this is. Every
+// majority has a replica that got such a pass, so every later leader knows.
+func (k *keeper) muster(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
+	pass, err := view.Muster(k.shard, since)
+	if err != nil {
+		return pass, err
+	}
+	if view.Cold(k.shard) {
+		pass.Term = max(pass.Term, view.ColdStartTerm(k.shard))
+	}
+	if !view.LogsLost(k.shard) {
+		return pass, nil
+	}
+	if k.served.IsZero() {
+		served, err := k.hasServed(ctx, view)
+		if err != nil || !served {
+			return pass, err // in a founding, most logs are empty and nothing is lost
+		}
+		k.served = time.Now()
+	}
+	// The founding may have ended only after the voters said that they were empty.
+	_, err = view.Muster(k.shard, k.served)
+	if err != nil {
+		return cluster.Pass{}, err
+	}
+	k.log.Warn("most replicas have lost their logs, so the shard may have lost writes; it recovers as after a forced start")
+	pass.Term = max(pass.Term, view.EraTerm(k.shard))
+	return pass, nil
+}
+
+// hasServed asks the bucket too, because the one log that is left may be from the
+// moment of the founding.
+func (k *keeper) hasServed(ctx context.Context, view cluster.View) (bool, error) {
+	if view.Committed(k.shard) {
+		return true, nil
+	}
+	return k.askBucket(ctx)
+}
+
+func (k *keeper) askBucket(ctx context.Context) (served bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	served, err = k.e.opts.Founded(ctx, k.shard)
+	if err != nil {
+		return false, fmt.Errorf("asking the bucket whether the shard has served: %w", err)
+	}
+	return served, nil
 }
 
 func (k *keeper) found(ctx context.Context, d *disk, charter cluster.Members) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	if founded, err := k.e.opts.Founded(ctx, k.shard); err != nil {
-		return fmt.Errorf("asking the bucket whether the shard has served: %w", err)
-	} else if founded {
+	served, err := k.askBucket(ctx)
+	if err != nil {
+		return err
+	}
+	if served {
 		return fmt.Errorf("%w, but the shard has served before; bring back one of its disks", cluster.ErrBlank)
 	}
 	return d.log.Found(charter)
@@ -117,7 +166,7 @@ func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
 			if err = k.e.self.Call(ctx, http.MethodPost, url, &v); err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
-				case k.removed() || cluster.Era(v.Term) < k.members().Era:
+				case k.removed() || cluster.Forced(v.Term) < k.members().Forced:
 					return cluster.Pass{}, errors.New("the member list has changed")
 				case v.Welcome || first != 0 && v.Term > first:
 					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
@@ -149,7 +198,7 @@ func (r *replica) vouch(asker, resign uint64) (voucher, error) {
 		return voucher{}, err
 	}
 	// A follower would have forwarded the entry, to be committed in a later term.
-	if id, term, _, err := r.host.GetLeaderID(r.k.group()); err != nil || id != r.id || term != s.term {
+	if !s.current() {
 		return voucher{}, errNotLeading
 	}
 	return voucher{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil

@@ -291,8 +291,8 @@ func TestForceStart(t *testing.T) {
 	cl.stop(cl.nodes...)
 	cl.start(cl.nodes...)
 	cl.eventually(func() error {
-		if lead := cl.leading(0); lead == nil || lead.Era() != 1 {
-			return errors.New("no leader is in era 1")
+		if lead := cl.leading(0); lead == nil || lead.Era() == 0 || lead.Era() != cluster.Era(status.Stalled[0].Term) {
+			return errors.New("no leader is in the era of the forced start")
 		}
 		return nil
 	})

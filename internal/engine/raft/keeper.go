@@ -30,6 +30,7 @@ type keeper struct {
 	damage   error  // why that one must be rebuilt
 	failedAt time.Time
 	hasAside bool
+	served   time.Time // when it learned that the shard is past its founding, or zero
 }
 
 // A phase is what others may see of a keeper.
@@ -182,7 +183,7 @@ func (k *keeper) close(d *disk) {
 // forced start gave up may well be that, and are left to the operator.
 func (k *keeper) setAside(last cluster.Position) error {
 	aside := k.dir(asideDir)
-	if last.Index > 0 && cluster.Era(last.Term) < k.members().Era {
+	if last.Index > 0 && cluster.Forced(last.Term) < k.members().Forced {
 		aside = k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index))
 		k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
 	}

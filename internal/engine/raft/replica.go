@@ -187,7 +187,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		if r.heardLeader.Swap(false) || r.leading.Load() != nil {
 			heard = now
 		}
-		belowFloor := r.log.Status().Log.Before(r.log.Floor())
+		belowFloor := r.log.Status().BelowFloor
 		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) {
 			behind = now
 		}
@@ -195,10 +195,11 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 			r.k.e.peers.Announce()
 		}
 		r.meter.note(now, r.log.Written(), r.ready.Load())
-		// The log that set the floor may have been lost since.
+		// The log that set the floor may have been lost since. The replica then goes
+		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {
 			if pass, err := view.Muster(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
-				r.log.SetFloor(pass.Floor)
+				return errRestart
 			}
 		}
 		// The leader may have died before it said that a removal is committed, while the

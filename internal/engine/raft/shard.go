@@ -2,10 +2,10 @@ package raft
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lni/dragonboat/v4/client"
@@ -35,6 +35,8 @@ type shard struct {
 	end     context.CancelFunc
 	session *client.Session
 
+	coldStart atomic.Uint64
+
 	order  sync.Mutex // held to propose
 	buffer []byte     // Dragonboat copies what it is given
 }
@@ -48,14 +50,29 @@ func newShard(ctx context.Context, r *replica, term uint64) *shard {
 // Begin implements engine.Shard.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	s.order.Lock()
-	wait := s.propose(rows.Begin())
+	wait := s.propose(rows.Begin(cluster.ColdStarts(s.term), engine.NewColdStart()))
 	s.order.Unlock()
 	result, err := wait(ctx.Done())
 	if err != nil {
 		return 0, err
 	}
-	return binary.BigEndian.Uint64(result.Data), nil
+	// In a later term, the entry may have come after a cold start that it does not count.
+	if !s.current() {
+		return 0, errNotLeading
+	}
+	epoch, coldStart := rows.Begun(result)
+	s.coldStart.Store(coldStart)
+	return epoch, nil
 }
+
+// current reports whether the replica still leads in the shard's term.
+func (s *shard) current() bool {
+	id, term, _, err := s.r.host.GetLeaderID(s.r.k.group())
+	return err == nil && id == s.r.id && term == s.term
+}
+
+// ColdStart implements engine.Shard.
+func (s *shard) ColdStart() uint64 { return s.coldStart.Load() }
 
 // Commit implements engine.Shard. On a full disk it still takes empty batches,
 // so that reads can be confirmed.

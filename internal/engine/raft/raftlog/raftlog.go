@@ -53,7 +53,8 @@ type Log struct {
 	state   pb.State
 	end     cluster.Position
 	floor   cluster.Position
-	written uint64 // bytes since the snapshot that it was opened with
+	refill  cluster.Position // see refillFile
+	written uint64           // bytes since the snapshot that it was opened with
 	roll    roll
 }
 
@@ -83,6 +84,10 @@ func Open(opts Options) (*Log, error) {
 }
 
 func (l *Log) read() (err error) {
+	l.refill, err = readRefill(l.opts.Dir)
+	if err != nil {
+		return err
+	}
 	if l.snapshot, err = l.tan.GetSnapshot(l.opts.Group, l.opts.ID); err != nil {
 		return err
 	}
@@ -188,6 +193,7 @@ func (l *Log) Status() cluster.Replica {
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: l.end, Commit: l.state.Commit,
 		Version: l.roll.members.Version, Promoting: l.roll.promoting(), Learner: l.roll.members.Learners[l.opts.ID] != "",
+		BelowFloor: l.end.Before(l.floor), Refilling: l.end.Before(l.refill),
 	}
 }
 
@@ -200,7 +206,7 @@ func (l *Log) Members() cluster.Members {
 
 func (l *Log) members() cluster.Members {
 	members := l.roll.members
-	members.Era = cluster.Era(l.end.Term)
+	members.Forced = cluster.Forced(l.end.Term)
 	return members
 }
 
@@ -222,9 +228,17 @@ func (l *Log) StartsAsLearner() bool {
 
 // Admit records a pass. It must come before Dragonboat starts.
 func (l *Log) Admit(pass cluster.Pass) error {
-	l.SetFloor(pass.Floor)
+	l.mu.Lock()
+	l.floor = pass.Floor
+	l.mu.Unlock()
 	now := l.Status()
-	return l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
+	err := l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
+	if err != nil || now.Log.Index > 0 && !now.Refilling {
+		return err
+	}
+	// The term comes first. A lower floor can end a refill, and only the term then
+	// says that commits may be lost.
+	return l.setRefill(pass.Floor)
 }
 
 // Floor returns the floor of the replica's pass.
@@ -232,11 +246,4 @@ func (l *Log) Floor() cluster.Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.floor
-}
-
-// SetFloor replaces the floor with that of a newer pass.
-func (l *Log) SetFloor(floor cluster.Position) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.floor = floor
 }

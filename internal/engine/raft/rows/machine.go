@@ -33,9 +33,33 @@ var be = binary.BigEndian
 // Barrier returns an entry that changes nothing.
 func Barrier() []byte { return []byte{barrierEntry} }
 
-// Begin returns an entry that starts an epoch. Its result is the epoch, in
-// eight big-endian bytes.
-func Begin() []byte { return []byte{beginEntry} }
+// Begin returns an entry that starts an epoch. The first one with a higher count of
+// cold starts gives that start its value; later ones leave it as it is.
+func Begin(coldStarts, value uint64) []byte {
+	return be.AppendUint64(be.AppendUint64([]byte{beginEntry}, coldStarts), value)
+}
+
+// Begun reads the result of a Begin entry.
+func Begun(result sm.Result) (epoch, coldStart uint64) {
+	return be.Uint64(result.Data), be.Uint64(result.Data[8:])
+}
+
+// begin applies a Begin entry, and returns its result.
+func (r *Rows) begin(args []byte, own *engine.Batch) ([]byte, error) {
+	if len(args) != 16 {
+		return nil, errors.New("it is from an older version of Tidemark, whose files this one cannot read")
+	}
+	latest, found, err := r.Get(coldStartKey)
+	if err != nil {
+		return nil, err
+	}
+	if !found || be.Uint64(latest) < be.Uint64(args) {
+		latest = args
+		own.Add(engine.Put, coldStartKey, latest)
+	}
+	r.guard = engine.Guard{Epoch: r.guard.Epoch + 1}
+	return append(be.AppendUint64(nil, r.guard.Epoch), latest[8:]...), nil
+}
 
 // AppendCommit appends an entry that writes a batch if the guard matches.
 func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte {
@@ -104,8 +128,7 @@ func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
 	switch kind {
 	case barrierEntry, digestEntry:
 	case beginEntry:
-		r.guard = engine.Guard{Epoch: r.guard.Epoch + 1}
-		result.Data = be.AppendUint64(nil, r.guard.Epoch)
+		result.Data, err = r.begin(args, &own)
 	case commitEntry:
 		if parseGuard(args) != r.guard {
 			result.Value = Stale

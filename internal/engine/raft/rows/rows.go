@@ -31,6 +31,7 @@ var ErrUnreadable = errors.New("the rows are unreadable")
 // The engine's own records sort before firstKey, and the catalog's from it on.
 var (
 	stateKey      = []byte("\x00state")
+	coldStartKey  = []byte("\x00cold") // the count of cold starts, and the value of the last
 	charterPrefix = "\x00charter"
 	firstKey      = []byte(" ")
 )

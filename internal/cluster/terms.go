@@ -1,0 +1,32 @@
+package cluster
+
+// A Raft term is four counters, so that a start which is unlike the others is
+// known, durably, to every replica that can lead after it. From the highest bits
+// to the lowest, they count:
+//
+//	14 bits  forced starts
+//	 8 bits  starts after a majority of the voters had lost their logs
+//	20 bits  cold starts
+//	22 bits  elections
+//
+// Raising one counter resets those below it. An overflow raises the next one,
+// which only makes the shard more careful than it need be.
+const (
+	forcedShift    = 50
+	eraShift       = 42
+	coldStartShift = 22
+)
+
+// Forced returns how many forced starts came before a term. Whatever follows one
+// outranks all that the absent replicas can have done.
+func Forced(term uint64) uint64 { return term >> forcedShift }
+
+// Era returns a number that rises with each start that may have lost commits,
+// whether or not it was forced.
+func Era(term uint64) uint64 { return term >> eraShift }
+
+// ColdStarts returns a number that rises with each cold start, and with each era.
+func ColdStarts(term uint64) uint64 { return term >> coldStartShift }
+
+// raise returns the first term after this one in which the counter at shift is higher.
+func raise(term uint64, shift int) uint64 { return (term>>shift + 1) << shift }
