@@ -106,10 +106,11 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 type LayerSpec struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`     // "memory", "disk", or another name of the caller's
-	Size   int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored object
-	Sha256 string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored object, in hex; with parts, of their SHA-256s end to end
-	// Set for a multipart upload, which a layer above 5 GiB needs: a power of two from 8 MiB
-	// to 4 GiB. All parts but the last have this size.
+	Size   int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored bytes
+	Sha256 string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored bytes, in hex; with parts, of their SHA-256s end to end
+	// Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
+	// power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
+	// at most 32 parts, or 512 of 4 GiB.
 	PartSize      int64    `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
 	PartSha256    []string `protobuf:"bytes,5,rep,name=part_sha256,json=partSha256,proto3" json:"part_sha256,omitempty"` // in hex, one for each part; in requests only
 	unknownFields protoimpl.UnknownFields
@@ -187,7 +188,7 @@ type Layer struct {
 	Parent        string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"` // empty for a root
 	Spec          *LayerSpec             `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
 	State         LayerState             `protobuf:"varint,4,opt,name=state,proto3,enum=tidemark.v1.LayerState" json:"state,omitempty"`
-	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`           // the object's key in the bucket
+	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`           // the object's key in the bucket; later parts have it with ".001", ".002" and so on
 	Transfer      *Transfer              `protobuf:"bytes,6,opt,name=transfer,proto3" json:"transfer,omitempty"` // only when the request set `presign`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -270,10 +271,8 @@ type Transfer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Url     string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	Headers map[string]string      `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For a layer in parts: PUT each of these, and then POST S3's CompleteMultipartUpload to
-	// `url`. Such a layer has no transfer once its object is there.
+	// A layer in parts has one request here for each part, in order, and no `url` of its own.
 	Parts         []*Transfer `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	Upload        string      `protobuf:"bytes,4,opt,name=upload,proto3" json:"upload,omitempty"` // if a retry gives another, the parts must be sent again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,13 +326,6 @@ func (x *Transfer) GetParts() []*Transfer {
 		return x.Parts
 	}
 	return nil
-}
-
-func (x *Transfer) GetUpload() string {
-	if x != nil {
-		return x.Upload
-	}
-	return ""
 }
 
 type Holder struct {
@@ -2802,12 +2794,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x16.tidemark.v1.LayerSpecR\x04spec\x12-\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.tidemark.v1.LayerStateR\x05state\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x121\n" +
-	"\btransfer\x18\x06 \x01(\v2\x15.tidemark.v1.TransferR\btransfer\"\xdb\x01\n" +
+	"\btransfer\x18\x06 \x01(\v2\x15.tidemark.v1.TransferR\btransfer\"\xc3\x01\n" +
 	"\bTransfer\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12<\n" +
 	"\aheaders\x18\x02 \x03(\v2\".tidemark.v1.Transfer.HeadersEntryR\aheaders\x12+\n" +
-	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x12\x16\n" +
-	"\x06upload\x18\x04 \x01(\tR\x06upload\x1a:\n" +
+	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +

@@ -95,13 +95,7 @@ func (d *Draft) Upload(ctx context.Context) error {
 }
 
 func (d *Draft) upload(ctx context.Context, i int) error {
-	var err error
-	if d.sources[i].Spec.PartSize > 0 {
-		err = d.uploadParts(ctx, i)
-	} else {
-		err = d.move(ctx, i, d.sign, upload(d.sources[i]))
-	}
-	if err != nil {
+	if err := d.uploadObjects(ctx, i); err != nil {
 		return fmt.Errorf("uploading layer %s: %w", d.layers[i].Id, err)
 	}
 	d.mu.Lock()

@@ -143,8 +143,11 @@ func (h *Hold) Copy(ctx context.Context, w io.Writer, i int) error {
 		return fmt.Errorf("the chain has %d layers, and none with index %d", len(h.layers), i)
 	}
 	d := newDownload(h.layers[i].Spec, w)
-	if err := h.move(ctx, i, h.sign, d); err != nil {
-		return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+	for _, object := range extents(h.layers[i].Spec) {
+		d.object = object
+		if err := h.move(ctx, i, h.sign, onObject{object.index, d}); err != nil {
+			return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+		}
 	}
 	return nil
 }

@@ -54,21 +54,14 @@ func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) 
 	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true}
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
-		// URLs for parts need the store. They are asked for later, so that the
-		// hold is known, and can be released, even while the store is down.
-		req.Presign = req.Presign && s.Spec.GetPartSize() == 0
 	}
 	n := h.note(req.Token)
 	resp, err := grant(ctx, h.c, n, h.c.rpc.AddLayers, req)
 	if err != nil {
 		return nil, err
 	}
-	var signed []*api.Layer
-	if req.Presign {
-		signed = resp.Layers
-	}
 	return &Draft{
-		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, signed: signed},
+		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, signed: resp.Layers},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
 	}, nil
 }

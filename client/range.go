@@ -17,16 +17,21 @@ func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) err
 	if i < 0 || i >= len(h.layers) || offset < 0 || offset > h.layers[i].Spec.Size-int64(len(p)) {
 		return fmt.Errorf("the chain has no %d bytes at offset %d of a layer with index %d", len(p), offset, i)
 	}
-	if len(p) == 0 {
-		return nil
-	}
-	if err := h.move(ctx, i, h.sign, &span{p, offset, h.layers[i].Spec.Size}); err != nil {
-		return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+	for _, object := range extents(h.layers[i].Spec) {
+		from := max(offset, object.offset)
+		to := min(offset+int64(len(p)), object.offset+object.size)
+		if from >= to {
+			continue
+		}
+		s := &span{p[from-offset : to-offset], from - object.offset, object.size}
+		if err := h.move(ctx, i, h.sign, onObject{object.index, s}); err != nil {
+			return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+		}
 	}
 	return nil
 }
 
-// A span is a ranged GET. It shrinks as its bytes arrive.
+// A span is a ranged GET of one object. It shrinks as its bytes arrive.
 type span struct {
 	rest       []byte
 	offset     int64

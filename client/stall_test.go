@@ -30,7 +30,7 @@ func (t *trickle) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestAStalledTransferIsTriedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &trickle{}
-		for _, m := range []mover{&span{make([]byte, 1), 0, 1}, upload{&api.LayerSpec{Size: 9}, strings.NewReader("slow link")}} {
+		for _, m := range []mover{&span{make([]byte, 1), 0, 1}, upload{strings.NewReader("slow link"), extent{size: 9}}} {
 			err := m.try(t.Context(), &http.Client{Transport: store}, &api.Transfer{Url: "http://store"})
 			if _, ok := errors.AsType[again](err); !ok {
 				t.Errorf("%T: got %v", m, err)

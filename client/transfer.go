@@ -106,7 +106,7 @@ func storeError(resp *http.Response) error {
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
 		status == http.StatusConflict, body.Code == "RequestTimeout", body.Code == "IncompleteBody":
 		return again{err}
-	case status == http.StatusForbidden, body.Code == "ExpiredToken", body.Code == "NoSuchUpload":
+	case status == http.StatusForbidden, body.Code == "ExpiredToken":
 		return resign{err}
 	case status == http.StatusNotFound && resp.Request.Method == http.MethodGet:
 		// Signing again tells a hold that a fence ended from a real loss.
@@ -117,30 +117,32 @@ func storeError(resp *http.Response) error {
 	return err
 }
 
-// An upload is a create-only PUT.
-type upload Source
+// An upload is a create-only PUT of one object.
+type upload struct {
+	data io.ReaderAt
+	extent
+}
 
 func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
 	if t == nil {
 		return nil // only open layers get a URL, so this one is sealed already
 	}
-	_, err := put(ctx, store, t, u.Data, 0, u.Spec.Size)
-	return err
+	return put(ctx, store, t, u.data, u.offset, u.size)
 }
 
 // stallTime is how long a transfer may stand still before it is tried again.
 // A dead peer is noticed sooner; this is for a proxy that keeps a connection open.
 const stallTime = 2 * time.Minute
 
-// put sends a range of data. It returns the reply's ETag, or a mover's error.
-func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) (etag string, err error) {
+// put sends a range of data. It returns a mover's error.
+func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(stallTime, cancel)
 	defer stalled.Stop()
 	req, err := storeRequest(ctx, http.MethodPut, t)
 	if err != nil {
-		return "", err
+		return err
 	}
 	source := &watchedSource{data: data}
 	if req.ContentLength = length; length > 0 {
@@ -148,16 +150,16 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 	}
 	resp, err := store.Do(req)
 	if err != nil {
-		return "", cmp.Or[error](source.failed(), again{withoutURL(err)})
+		return cmp.Or[error](source.failed(), again{withoutURL(err)})
 	}
 	defer resp.Body.Close()
 	// 412 means that an earlier try landed and its reply was lost. Sealing
 	// verifies what is there.
 	if resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusPreconditionFailed {
 		_, _ = io.Copy(io.Discard, resp.Body) // so that the connection is reused
-		return resp.Header.Get("ETag"), nil
+		return nil
 	}
-	return "", storeError(resp)
+	return storeError(resp)
 }
 
 // moving puts off a timer for as long as it is read.
@@ -226,8 +228,10 @@ func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// A download is a GET that resumes, and checks what it passes on.
+// A download gets a layer's objects one after another, resumes a GET that
+// broke, and checks what it passes on.
 type download struct {
+	object  extent // the one whose turn it is
 	spec    *api.LayerSpec
 	to      io.Writer
 	sum     *parts.Hash
@@ -236,12 +240,12 @@ type download struct {
 }
 
 func newDownload(spec *api.LayerSpec, to io.Writer) *download {
-	return &download{spec: spec, to: to, sum: parts.NewHash(spec.PartSize)}
+	return &download{spec: spec, object: extents(spec)[0], to: to, sum: parts.NewHash(spec.PartSize)}
 }
 
 func (d *download) Write(p []byte) (n int, err error) {
-	if d.done+int64(len(p)) > d.spec.Size {
-		d.failure = fmt.Errorf("%w: the object has more than %d bytes", ErrCorrupt, d.spec.Size)
+	if d.done+int64(len(p)) > d.object.offset+d.object.size {
+		d.failure = fmt.Errorf("%w: the object has more than %d bytes", ErrCorrupt, d.object.size)
 		return 0, d.failure
 	}
 	d.sum.Write(p)
@@ -252,8 +256,9 @@ func (d *download) Write(p []byte) (n int, err error) {
 
 func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
 	var rest string
-	if d.done > 0 {
-		rest = fmt.Sprintf("bytes=%d-", d.done)
+	got := d.done - d.object.offset
+	if got > 0 {
+		rest = fmt.Sprintf("bytes=%d-", got)
 	}
 	resp, err := get(ctx, store, t, rest)
 	if err != nil {
@@ -261,20 +266,26 @@ func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusOK { // from the start, even if a range was asked for
-		_, err = io.CopyN(io.Discard, resp.Body, d.done)
+		_, err = io.CopyN(io.Discard, resp.Body, got)
 	}
 	if err == nil {
 		// The limit lets one byte too many through, and keeps the buffer small.
-		_, err = io.Copy(d, io.LimitReader(resp.Body, d.spec.Size-d.done+1))
+		_, err = io.Copy(d, io.LimitReader(resp.Body, d.object.size-got+1))
 	}
-	got := d.sum.Sum()
-	switch sum := hex.EncodeToString(got[:]); {
+	got = d.done - d.object.offset
+	switch {
 	case d.failure != nil:
 		return d.failure
-	case err != nil && d.done < d.spec.Size:
+	case err != nil && got < d.object.size:
 		return again{err}
-	case d.done != d.spec.Size || !strings.EqualFold(sum, d.spec.Sha256):
-		return fmt.Errorf("%w: got %d bytes with %s, want %d with %s", ErrCorrupt, d.done, sum, d.spec.Size, d.spec.Sha256)
+	case got != d.object.size:
+		return fmt.Errorf("%w: the object has %d bytes, not %d", ErrCorrupt, got, d.object.size)
+	case d.done < d.spec.Size:
+		return nil // the checksum waits for the last object
+	}
+	sum := d.sum.Sum()
+	if text := hex.EncodeToString(sum[:]); !strings.EqualFold(text, d.spec.Sha256) {
+		return fmt.Errorf("%w: got %d bytes with %s, want %s", ErrCorrupt, d.done, text, d.spec.Sha256)
 	}
 	return nil
 }

@@ -46,6 +46,7 @@ func (c counted) ReadAt(p []byte, offset int64) (int, error) {
 // A job is a push or a squash, with the layers that it has made so far.
 type job struct {
 	host     *client.Host
+	partSize int64
 	tempDir  string
 	progress Progress
 
@@ -87,7 +88,8 @@ func (j *job) build(ctx context.Context, inputs []layer.Input) error {
 	if err != nil {
 		return err
 	}
-	source, err := client.Split(ctx, object.Kind, counted{object, j.progress.begin("hash", object.Size)}, object.Size)
+	hashed := counted{object, j.progress.begin("hash", object.Size)}
+	source, err := client.SplitAbove(ctx, object.Kind, hashed, object.Size, cmp.Or(j.partSize, client.DefaultPartSize))
 	source.Data = object
 	j.sources = append(j.sources, source)
 	return err

@@ -38,7 +38,10 @@ type PushOptions struct {
 	Namespace string
 	Labels    map[string]string
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
-	TempDir  string
+	TempDir string
+	// PartSize is the most that a layer in one object has, and the least that
+	// a part has; see client.SplitAbove. The default is client.DefaultPartSize.
+	PartSize int64
 	Progress Progress
 }
 
@@ -48,7 +51,7 @@ type PushOptions struct {
 //
 // A snapshot comes with an error only if a hold could not be released yet.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
-	j := &job{host: host, tempDir: o.TempDir, progress: o.Progress}
+	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress}
 	defer j.close()
 	inputs, unchanged, err := j.openAll(o.Files)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,11 +20,6 @@ func strays(w *world) {
 		Creds: credentials.NewStaticV4(w.store.AccessKey, w.store.SecretKey, ""), Region: "us-east-1",
 	})
 	w.check(err)
-	uploading := func(key string) bool {
-		uploads, err := s3.ListMultipartUploads(w.ctx, w.store.Bucket, key, "", "", "", 10)
-		w.check(err)
-		return slices.ContainsFunc(uploads.Uploads, func(u minio.ObjectMultipartInfo) bool { return u.Key == key })
-	}
 	data := []byte("late")
 	live, dead := w.add("", client.Bytes("disk", data)), w.add("", client.Bytes("disk", data))
 	late := dead.Layers()[0]
@@ -34,14 +28,10 @@ func strays(w *world) {
 
 	id, err := ids.ParseLayer(late.Id)
 	w.check(err)
-	foreign := []string{"backups/" + late.Id, ids.Repository("other").Key(id), late.Key + ".copy", strings.TrimSuffix(late.Key, late.Id) + "notes.txt"}
+	foreign := []string{"backups/" + late.Id, ids.Repository("other").Key(id), late.Key + ".copy", late.Key + ".1", late.Key + ".000",
+		strings.TrimSuffix(late.Key, late.Id) + "notes.txt"}
 	for _, key := range foreign {
 		_, err := s3.Client.PutObject(w.ctx, w.store.Bucket, key, strings.NewReader("mine"), 4, minio.PutObjectOptions{})
-		w.check(err)
-	}
-	spared := append([]string{live.Layers()[0].Key}, foreign...)
-	for _, key := range append(spared, late.Key) {
-		_, err := s3.NewMultipartUpload(w.ctx, w.store.Bucket, key, minio.PutObjectOptions{})
 		w.check(err)
 	}
 	// The second stray is found by a pass that began after all of that was there.
@@ -49,10 +39,6 @@ func strays(w *world) {
 		status, reply := w.transfer(http.MethodPut, late.Transfer, data)
 		w.expect(status == http.StatusOK, string(reply))
 		w.waitUntilGone(late)
-	}
-	eventually(w, "the abandoned upload is aborted", func() bool { return !uploading(late.Key) })
-	for _, key := range spared {
-		w.expect(uploading(key), "the upload to "+key+" to be aborted")
 	}
 	for _, key := range foreign {
 		w.expect(w.stored(&api.Layer{Key: key}), key+" to be deleted")

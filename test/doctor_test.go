@@ -44,10 +44,9 @@ func hostsCannotDelete(w *world) {
 	w.check(body.Close())
 	_, read := hosts.Open(w.ctx, "tidemark/repository.json")
 	_, _, listed := hosts.List(w.ctx, "", "")
-	_, begun := hosts.Begin(w.ctx, key)
 	for verb, err := range map[string]error{
 		"delete": hosts.Delete(w.ctx, []string{key})[0], "write": hosts.Create(w.ctx, key+"x", nil),
-		"begin an upload": begun, "list": listed, "read outside layers/": read,
+		"list": listed, "read outside layers/": read,
 	} {
 		if err == nil {
 			w.Errorf("the hosts' key could %s", verb)
@@ -102,7 +101,6 @@ func doctorFindsFlaws(w *world) {
 		"the checksum is kept":                       func(r *http.Response) { r.Header.Del("X-Amz-Checksum-Sha256") },
 		"versioning is off":                          answer("versioning", http.StatusOK, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"),
 		"nodes can list":                             answer("list-type", http.StatusForbidden, ""),
-		"nodes can begin, list and abort uploads":    answer("uploads", http.StatusForbidden, ""),
 		"nodes can delete":                           answer("delete", http.StatusForbidden, ""),
 	} {
 		proxy := httputil.NewSingleHostReverseProxy(target)

@@ -124,17 +124,8 @@ type plain struct {
 
 const plainPart, plainWidth = 8 << 20, 16
 
-func (p plain) upload(path string) {
-	_, err := p.s3.FPutObject(p.ctx, p.store.Bucket, "plain", path, minio.PutObjectOptions{
-		DisableContentSha256: true, DisableMultipart: !p.parallel, PartSize: plainPart, NumThreads: plainWidth,
-	})
-	p.check(err)
-}
-
-// download syncs the file, as a restore does.
-func (p plain) download(path string) {
-	f, err := os.Create(path)
-	p.check(err)
+// objects visits the key and the range of each object of the copy, side by side.
+func (p plain) objects(visit func(key string, offset, length int64) error) error {
 	step := p.size
 	if p.parallel {
 		step = plainPart
@@ -142,19 +133,42 @@ func (p plain) download(path string) {
 	var group errgroup.Group
 	group.SetLimit(plainWidth)
 	for offset := int64(0); offset < p.size; offset += step {
-		group.Go(func() error {
-			var options minio.GetObjectOptions
-			_ = options.SetRange(offset, min(offset+step, p.size)-1) // it is valid
-			body, _, _, err := minio.Core{Client: p.s3}.GetObject(p.ctx, p.store.Bucket, "plain", options)
-			if err != nil {
-				return err
-			}
-			defer body.Close()
-			_, err = io.CopyBuffer(io.NewOffsetWriter(f, offset), body, make([]byte, 256<<10))
-			return err
-		})
+		group.Go(func() error { return visit(fmt.Sprint("plain/", offset), offset, min(step, p.size-offset)) })
 	}
-	p.check(errors.Join(group.Wait(), f.Sync(), f.Close()))
+	return group.Wait()
+}
+
+func (p plain) upload(path string) {
+	f, err := os.Open(path)
+	p.check(err)
+	defer f.Close()
+	p.check(p.objects(func(key string, offset, length int64) error {
+		options := minio.PutObjectOptions{DisableContentSha256: true, DisableMultipart: true}
+		_, err := p.s3.PutObject(p.ctx, p.store.Bucket, key, io.NewSectionReader(f, offset, length), length, options)
+		return err
+	}))
+}
+
+func (p plain) remove() {
+	p.check(p.objects(func(key string, _, _ int64) error {
+		return p.s3.RemoveObject(p.ctx, p.store.Bucket, key, minio.RemoveObjectOptions{})
+	}))
+}
+
+// download syncs the file, as a restore does.
+func (p plain) download(path string) {
+	f, err := os.Create(path)
+	p.check(err)
+	err = p.objects(func(key string, offset, _ int64) error {
+		body, _, _, err := minio.Core{Client: p.s3}.GetObject(p.ctx, p.store.Bucket, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		_, err = io.CopyBuffer(io.NewOffsetWriter(f, offset), body, make([]byte, 256<<10))
+		return err
+	})
+	p.check(errors.Join(err, f.Sync(), f.Close()))
 }
 
 // TestThroughput prints its figures, and asserts none. The copies take turns,
@@ -178,7 +192,7 @@ func TestThroughput(t *testing.T) {
 				p := plain{w, s3, int64(*throughputMiB) << 20, parallel}
 				timed("up, "+way, func() { p.upload(path) })
 				timed("down, "+way, func() { p.download(restored) })
-				w.check(s3.RemoveObject(w.ctx, w.store.Bucket, "plain", minio.RemoveObjectOptions{}))
+				p.remove()
 			}
 			var snapshot string
 			timed("up, tidemark", func() { snapshot, _ = w.unhurried("push", "disk="+path) })

@@ -43,8 +43,11 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		r.row("hold " + hold.ID())
 		r.layers(resp.Chain...)
 		for _, l := range resp.Chain {
-			if l.Transfer != nil {
+			if l.Transfer.GetUrl() != "" {
 				r.row(l.Transfer.Url)
+			}
+			for _, part := range l.Transfer.GetParts() {
+				r.row(part.Url)
 			}
 		}
 		return r.object(resp, nil)

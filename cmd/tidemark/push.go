@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -48,6 +49,7 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
+	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
 	root.AddCommand(cmd)
 }
 

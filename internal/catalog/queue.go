@@ -25,6 +25,8 @@ type queued struct {
 	serial uint64
 	since  int64
 	why    reason // of a proposal
+
+	objects int // of a condemned layer; it comes from the row, and is not stored here
 }
 
 func (q *queued) fields(c *codec) {
@@ -69,6 +71,11 @@ func (v *View) queue(table byte, span Span, limit int) []queued {
 		v.decode(k, data, &q)
 		entries = append(entries, q)
 	})
+	if table == tableCondemned {
+		for i, q := range entries {
+			entries[i].objects = v.objectsOf(q.serial)
+		}
+	}
 	return entries
 }
 

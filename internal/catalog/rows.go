@@ -22,12 +22,12 @@ type Spec struct {
 	Kind   string
 	Size   int64
 	SHA256 [32]byte
-	// PartShift is 0, or the object is made of parts of 2^PartShift bytes, and
-	// SHA256 is over their checksums.
+	// PartShift is 0, or the layer is stored in parts of 2^PartShift bytes, each
+	// an object of its own, and SHA256 is over their checksums.
 	PartShift uint8
 }
 
-// PartSize returns 0 for an object in one piece.
+// PartSize returns 0 for a layer in one piece.
 func (s Spec) PartSize() int64 { return 1 << s.PartShift &^ 1 }
 
 func (s *Spec) fields(c *codec) {

@@ -24,10 +24,9 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// littered is a bucket with a stray object, and an upload that has no row.
+// littered is a bucket with a stray object.
 type littered struct {
 	Store
-	aborted bool
 }
 
 var stray = ids.Layer{Serial: 1}
@@ -39,11 +38,6 @@ func (*littered) List(context.Context, ids.Layer, int) ([]store.Listed, bool, er
 func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true, nil }
 
 func (*littered) Verify(context.Context, []catalog.Layer) (catalog.Verdicts, error) { return nil, nil }
-
-func (l *littered) AbortUploads(_ context.Context, _ ids.Shard, abandoned func(ids.Layer) (bool, error)) (err error) {
-	l.aborted, err = abandoned(ids.Layer{Serial: 2})
-	return err
-}
 
 // withGarbage returns a collector that has a layer proposed.
 func withGarbage(t *testing.T, trouble error) *Collector {
@@ -73,8 +67,8 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 			t.Errorf("after %s, the pause is %q", name, paused)
 		}
 		must(t, c.do(t.Context(), (*catalog.Tx).Resume))
-		if len(c.Arbiter.Committed().Doomed(catalog.From(0), 1)) > 0 || c.Store.(*littered).aborted {
-			t.Errorf("%s has condemned a layer, or aborted an upload", name)
+		if len(c.Arbiter.Committed().Doomed(catalog.From(0), 1)) > 0 {
+			t.Errorf("%s has condemned a layer", name)
 		}
 	}
 }

@@ -24,7 +24,6 @@ type Store interface {
 	List(ctx context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, err error)
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
-	AbortUploads(ctx context.Context, shard ids.Shard, abandoned func(ids.Layer) (bool, error)) error
 }
 
 // Sizes bound each step of the collector's work.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // reconcile has strays adopted, such as a PUT that landed after its layer was
@@ -52,23 +51,10 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	if r.seen = 0; page.last {
 		r.walk, r.pages, after, rest = nil, 0, 0, max(r.Config.ReconcileRest, pollRest)
 	}
-	if err = r.do(ctx, func(tx *catalog.Tx) {
+	err = r.do(ctx, func(tx *catalog.Tx) {
 		if tx.Checkpoint(&tx.State.Reconcile, after, seen); page.last {
 			tx.Walked()
 		}
-	}); err == nil && page.last {
-		err = r.abortUploads(ctx)
-	}
-	return rest, err
-}
-
-// abortUploads asks the arbiter about each upload, because a stale view would
-// not know a new layer. Once a layer is not open, it never is again.
-func (r *reconcile) abortUploads(ctx context.Context) error {
-	return r.Store.AbortUploads(ctx, r.Shard, func(id ids.Layer) (bool, error) {
-		return r.ask(ctx, func(tx *catalog.Tx) bool {
-			l, err := tx.Layer(id)
-			return tx.State.Paused == "" && (err != nil || l.State != catalog.Open)
-		})
 	})
+	return rest, err
 }

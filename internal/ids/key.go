@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 )
@@ -37,16 +38,30 @@ func (r Repository) AppendPrefix(b []byte, shard Shard, spread int) []byte {
 	return append(r.appendShard(b, shard), alphabet[spread], '/')
 }
 
-// Key returns the key of the layer's object.
+// Key returns the key of the layer's first object, which for most is the only one.
 func (r Repository) Key(l Layer) string {
 	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.Spread())))
 }
 
-// ParseKey returns the layer of this repository that has exactly this key.
-func (r Repository) ParseKey(key string) (Layer, bool) {
-	l, err := ParseLayer(key[strings.LastIndexByte(key, '/')+1:])
-	return l, err == nil && r.Key(l) == key
+// MaxParts is the most objects that one layer can have.
+const MaxParts = 512
+
+// PartKey returns the key of one of the layer's objects. The first is 0. The
+// keys of a layer sort next to each other, in the order of its bytes.
+func (r Repository) PartKey(l Layer, n int) string {
+	if n == 0 {
+		return r.Key(l)
+	}
+	return fmt.Sprintf("%s.%03d", r.Key(l), n)
 }
 
-// Bucket returns which of a repository's n buckets has the layer's object.
+// ParseKey returns the layer of this repository that has an object with exactly this key.
+func (r Repository) ParseKey(key string) (Layer, bool) {
+	name, suffix, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], ".")
+	l, err := ParseLayer(name)
+	n, _ := strconv.Atoi(suffix) // a key with a bad number differs from the one made below
+	return l, err == nil && n >= 0 && n < MaxParts && r.PartKey(l, n) == key
+}
+
+// Bucket returns which of a repository's n buckets has the layer's objects.
 func (l Layer) Bucket(n int) int { return l.Spread() % n }

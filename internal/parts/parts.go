@@ -1,5 +1,5 @@
-// Package parts has the checksum of an object that is uploaded in parts. As in
-// S3, it is the SHA-256 of the parts' SHA-256s, so parts are hashed side by side.
+// Package parts has the checksum of a layer that is stored in parts. It is the
+// SHA-256 of the parts' SHA-256s, so parts are hashed and verified side by side.
 package parts
 
 import (
@@ -7,7 +7,7 @@ import (
 	"hash"
 )
 
-// Count returns how many parts an object has. Only the last may be short.
+// Count returns how many parts a layer has. Only the last may be short.
 func Count(size, partSize int64) int { return int((size + partSize - 1) / partSize) }
 
 // Range returns where part i is. The first is 0.
@@ -16,7 +16,7 @@ func Range(size, partSize int64, i int) (offset, length int64) {
 	return offset, min(partSize, size-offset)
 }
 
-// Join returns an object's checksum, given those of its parts.
+// Join returns a layer's checksum, given those of its parts.
 func Join(sums [][sha256.Size]byte) [sha256.Size]byte {
 	var all []byte
 	for _, sum := range sums {
@@ -25,14 +25,14 @@ func Join(sums [][sha256.Size]byte) [sha256.Size]byte {
 	return sha256.Sum256(all)
 }
 
-// A Hash finds an object's checksum from its bytes, in order.
+// A Hash finds a layer's checksum from its bytes, in order.
 type Hash struct {
 	partSize, filled int64
 	part             hash.Hash
 	sums             [][sha256.Size]byte
 }
 
-// NewHash takes a partSize of 0 for an object in one piece, whose checksum is its SHA-256.
+// NewHash takes a partSize of 0 for a layer in one piece, whose checksum is its SHA-256.
 func NewHash(partSize int64) *Hash { return &Hash{partSize: partSize, part: sha256.New()} }
 
 // Write never fails.

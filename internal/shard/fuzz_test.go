@@ -21,13 +21,16 @@ import (
 type fullStore struct{}
 
 func (fullStore) Repository() ids.Repository { return "r" }
-func (fullStore) PresignParts(context.Context, catalog.Layer, [][32]byte) (store.Multipart, error) {
-	return store.Multipart{}, nil
+
+func (fullStore) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-func (fullStore) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
-func (fullStore) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
-func (fullStore) RecordFounded(context.Context, ids.Shard) error   { return nil }
+func (fullStore) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
+}
+
+func (fullStore) RecordFounded(context.Context, ids.Shard) error { return nil }
 
 func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}

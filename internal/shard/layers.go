@@ -11,7 +11,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// verifyTimeout leaves a call time to decide when the store hangs.
+// verifyTimeout leaves a call time to decide when the store hangs. If the bytes
+// must be read and that takes longer, each retry goes on where the last one stopped.
 const verifyTimeout = 10 * time.Second
 
 // AddLayers stacks open layers here, or has the shard that was chosen do it.
@@ -54,19 +55,11 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 	if req.Presign && !added.Hold.Released {
 		for i, l := range added.Layers {
 			if l.State == catalog.Open && err == nil {
-				reply.Layers[i].Transfer, err = s.presignUpload(ctx, l, req.Layers[i])
+				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
 			}
 		}
 	}
 	return reply, err
-}
-
-func (s *Shard) presignUpload(ctx context.Context, l catalog.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
-	if l.Spec.PartShift != 0 {
-		return s.presignParts(ctx, l, declared)
-	}
-	put, err := s.Store.PresignPut(l)
-	return transferReply(put), err
 }
 
 // Seal verifies a layer and its open ancestors, and makes them pinnable.

@@ -72,8 +72,16 @@ func (s *Shard) presignGets(replies []*api.Layer, layers []catalog.Layer) error 
 	return nil
 }
 
-func transferReply(t store.Transfer) *api.Transfer {
-	return &api.Transfer{Url: t.URL, Headers: t.Headers}
+// transferReply takes one request for each of a layer's objects.
+func transferReply(objects []store.Transfer) *api.Transfer {
+	if len(objects) == 1 {
+		return &api.Transfer{Url: objects[0].URL, Headers: objects[0].Headers}
+	}
+	reply := &api.Transfer{}
+	for _, t := range objects {
+		reply.Parts = append(reply.Parts, &api.Transfer{Url: t.URL, Headers: t.Headers})
+	}
+	return reply
 }
 
 func holderReply(h catalog.Holder) *api.Holder {

@@ -17,9 +17,8 @@ import (
 // Store is the part of store.Layers that answering calls takes. It cannot delete.
 type Store interface {
 	Repository() ids.Repository
-	PresignPut(layer catalog.Layer) (store.Transfer, error)
-	PresignParts(ctx context.Context, layer catalog.Layer, sums [][32]byte) (store.Multipart, error)
-	PresignGet(layer catalog.Layer) (store.Transfer, error)
+	PresignPut(layer catalog.Layer, sums [][32]byte) ([]store.Transfer, error)
+	PresignGet(layer catalog.Layer) ([]store.Transfer, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
 	RecordFounded(ctx context.Context, shard ids.Shard) error
 }

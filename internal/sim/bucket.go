@@ -25,7 +25,6 @@ type object struct {
 type bucket struct {
 	w       *world
 	objects *btree.BTreeG[object]
-	uploads []ids.Layer // multipart, and never completed
 	stuck   []ids.Layer // every DELETE of these fails
 	blocks  []uint32    // of holder numbers
 	founded [maxShards + 1]bool
@@ -64,12 +63,13 @@ func (b *bucket) put(l *layer, intact bool) {
 
 func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
 
-func (b *bucket) Repository() ids.Repository                       { return "sim" }
-func (b *bucket) PresignPut(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
-func (b *bucket) PresignGet(catalog.Layer) (store.Transfer, error) { return store.Transfer{}, nil }
+func (b *bucket) Repository() ids.Repository { return "sim" }
+func (b *bucket) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
+}
 
-func (b *bucket) PresignParts(context.Context, catalog.Layer, [][32]byte) (store.Multipart, error) {
-	return store.Multipart{}, nil
+func (b *bucket) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
 // ClaimHolders may claim a block although it fails.
@@ -198,19 +198,4 @@ func (b *bucket) List(_ context.Context, after ids.Layer, spread int) (listed []
 		}
 	}
 	return listed, more, nil
-}
-
-func (b *bucket) AbortUploads(_ context.Context, shard ids.Shard, abandoned func(ids.Layer) (bool, error)) error {
-	for _, id := range slices.Clone(b.uploads) {
-		if id.Shard != shard {
-			continue
-		}
-		if abort, err := abandoned(id); err != nil {
-			return err
-		} else if abort {
-			b.w.oracle.uploadAborted(id)
-			b.uploads = slices.DeleteFunc(b.uploads, func(other ids.Layer) bool { return other == id })
-		}
-	}
-	return nil
 }

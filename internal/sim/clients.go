@@ -42,7 +42,6 @@ var actions = []action{
 	{"failover", 2, (*world).failover},
 	{"clock", 2, func(w *world) { w.anyShard().skew = oneOf(w, 0, w.skew(w.mix.NodesAhead)) }},
 	{"stick", 1, onLayer(func(w *world, l *layer) { w.bucket.stuck = append(w.bucket.stuck, l.id) })},
-	{"multipart", 1, onLayer(func(w *world, l *layer) { w.bucket.uploads = append(w.bucket.uploads, l.id) })},
 }
 
 func onLayer(f func(*world, *layer)) func(*world) {

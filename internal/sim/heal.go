@@ -221,9 +221,6 @@ func (w *world) empty() {
 
 // leftovers is the one check that looks behind the API, at the rows.
 func (w *world) leftovers() string {
-	if len(w.bucket.uploads) > 0 {
-		return fmt.Sprintf("leak: the upload of %v is not aborted", w.bucket.uploads[0])
-	}
 	for _, c := range w.shards {
 		for _, key := range c.ledger.rows.Keys() {
 			if !strings.Contains(lastingTables, key[:1]) {

@@ -185,13 +185,6 @@ func (o *oracle) deleteConfirmed(id ids.Layer) {
 	}
 }
 
-func (o *oracle) uploadAborted(id ids.Layer) {
-	o.w.reach(uploadAborted)
-	if l := o.byID[id]; !o.w.bucket.intact(id) && l != o.robbed { // so it cannot be sealed
-		o.condemned(l, "its upload was aborted")
-	}
-}
-
 // alarm takes a shard's alarm, which only an intruder may set off.
 func (o *oracle) alarm(shard ids.Shard, why string) {
 	if l := o.robbed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {

@@ -29,7 +29,6 @@ const (
 	deleteReplyLost
 	keyStuck
 	listingCutShort
-	uploadAborted
 	lossNoticed
 	horizonCaughtUp
 	replayedAfterEnd
@@ -84,7 +83,6 @@ var pathNames = [pathCount]string{
 	deleteReplyLost:      "a DELETE's reply was lost",
 	keyStuck:             "one key kept failing",
 	listingCutShort:      "a listing was cut short",
-	uploadAborted:        "an upload was aborted",
 	lossNoticed:          "a lost object raised the alarm",
 	horizonCaughtUp:      "a horizon made up for downtime",
 	replayedAfterEnd:     "a retry was told released or deleted",

@@ -25,14 +25,10 @@ type Object struct {
 // A Head is what a store says about an object without reading its bytes.
 type Head struct {
 	Size int64
+	ETag string
 	// SHA256 is the object's checksum if HasChecksum is set. Not every store keeps one.
 	SHA256      [32]byte
 	HasChecksum bool
-}
-
-// An Upload is a multipart upload that was neither completed nor aborted.
-type Upload struct {
-	Key, ID string
 }
 
 // A Transfer is a request that needs no credentials.
@@ -50,6 +46,9 @@ type Bucket interface {
 	// Open reads an object (or fails with ErrMissing).
 	Open(ctx context.Context, key string) (io.ReadCloser, error)
 
+	// OpenFrom reads an object from an offset below its size, and returns its ETag.
+	OpenFrom(ctx context.Context, key string, offset int64) (body io.ReadCloser, etag string, err error)
+
 	// Head describes an object (or fails with ErrMissing).
 	Head(ctx context.Context, key string) (Head, error)
 
@@ -65,8 +64,6 @@ type Bucket interface {
 	// Verify returns nil if the object is durably there with this size and
 	// checksum, and ErrMissing or ErrMismatch if it is certainly not.
 	Verify(ctx context.Context, key string, size int64, sha256 [32]byte) error
-	// VerifyParts is Verify with the checksum of package parts.
-	VerifyParts(ctx context.Context, key string, size, partSize int64, sum [32]byte) error
 
 	// Delete removes up to 1,000 objects. It returns an error for each key,
 	// nil only where the store said that this very key is gone.
@@ -75,16 +72,8 @@ type Bucket interface {
 	// List returns the next keys under a prefix after a key, in order.
 	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)
 
-	// Begin starts a multipart upload whose parts have SHA-256s.
-	Begin(ctx context.Context, key string) (Upload, error)
-	// Uploads lists the unfinished multipart uploads under a prefix.
-	Uploads(ctx context.Context, prefix string) ([]Upload, error)
-	Abort(ctx context.Context, upload Upload) error
-
 	// PresignPut allows one create-only upload of exactly these bytes.
-	// None of these three uses the network.
+	// Neither of these two uses the network.
 	PresignPut(key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
-	// PresignParts allows exactly these parts, and a create-only completion.
-	PresignParts(upload Upload, size, partSize int64, sums [][32]byte, valid time.Duration) (Multipart, error)
 	PresignGet(key string, valid time.Duration) (Transfer, error)
 }

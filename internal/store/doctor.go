@@ -50,7 +50,6 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 		{"a PUT is bound to its checksum", e.checksumBinds(ctx)},
 		{"the checksum is kept", e.checksumKept(ctx)},
 		{"nodes can list", e.lists(ctx)},
-		{"nodes can begin, list and abort uploads", e.multipart(ctx)},
 		{"versioning is off", e.unversioned(ctx)},
 		{"strangers and presigned URLs cannot delete", e.closed(ctx)},
 	}
@@ -139,15 +138,6 @@ func (e *examination) lists(ctx context.Context) error {
 		err = errors.New("a new object is not listed")
 	}
 	return advise(err, "allow s3:ListBucket")
-}
-
-func (e *examination) multipart(ctx context.Context) error {
-	upload, err := e.Begin(ctx, e.spare)
-	if err == nil {
-		_, err = e.Uploads(ctx, e.spare)
-		err = errors.Join(err, e.Abort(ctx, upload))
-	}
-	return advise(err, "allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload")
 }
 
 func (e *examination) unversioned(ctx context.Context) error {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -20,134 +22,157 @@ type Layers struct {
 	repository ids.Repository
 	generation int
 	buckets    []Bucket
+	readings   readings
 }
 
 // Repository returns the repository's ID.
 func (l *Layers) Repository() ids.Repository { return l.repository }
 
-// Key returns the key of a layer's object.
+// Key returns the key of a layer's first object.
 func (l *Layers) Key(id ids.Layer) string { return l.repository.Key(id) }
 
 func (l *Layers) bucket(id ids.Layer) Bucket { return l.buckets[id.Bucket(len(l.buckets))] }
 
-// PresignPut allows the upload of exactly the declared bytes.
-func (l *Layers) PresignPut(layer catalog.Layer) (Transfer, error) {
-	return l.bucket(layer.ID).PresignPut(l.Key(layer.ID), layer.Spec.Size, layer.Spec.SHA256, transferLife)
-}
-
-// PresignGet allows a layer to be read.
-func (l *Layers) PresignGet(layer catalog.Layer) (Transfer, error) {
-	return l.bucket(layer.ID).PresignGet(l.Key(layer.ID), transferLife)
-}
-
-// Verify asks about up to a chain's worth of layers at once. A layer that the
-// store gave no clear answer about has no verdict, and the error says why.
-func (l *Layers) Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
-	return judge(layers, func(layer catalog.Layer) error {
-		spec := layer.Spec
-		return l.bucket(layer.ID).VerifyParts(ctx, l.Key(layer.ID), spec.Size, spec.PartSize(), spec.SHA256)
-	})
-}
-
-// Present is like Verify for up to 256 layers, but never reads their bytes. It
-// compares the size, and the checksum if the store keeps one.
-func (l *Layers) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
-	return judge(layers, func(layer catalog.Layer) error {
-		head, err := l.bucket(layer.ID).Head(ctx, l.Key(layer.ID))
+// PresignPut allows the upload of exactly the declared bytes, once. It takes
+// the checksum of each of the layer's objects, and returns a request for each.
+func (l *Layers) PresignPut(layer catalog.Layer, sums [][32]byte) (puts []Transfer, err error) {
+	puts = make([]Transfer, layer.Spec.Objects())
+	if len(sums) != len(puts) || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
+		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
+	}
+	for n := range puts {
+		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], transferLife)
 		if err != nil {
-			return err
-		}
-		if head.Size != layer.Spec.Size || head.HasChecksum && head.SHA256 != layer.Spec.SHA256 {
-			return ErrMismatch
-		}
-		return nil
-	})
-}
-
-// judge checks layers side by side, and turns each clear answer into a verdict.
-func judge(layers []catalog.Layer, check func(catalog.Layer) error) (catalog.Verdicts, error) {
-	answers := make([]error, len(layers))
-	together(len(layers), func(i int) { answers[i] = check(layers[i]) })
-	verdicts := make(catalog.Verdicts, len(layers))
-	var unclear error
-	for i, err := range answers {
-		if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) {
-			verdicts[layers[i].ID] = err == nil
-		} else {
-			unclear = err
+			return nil, err
 		}
 	}
-	return verdicts, unclear
+	return puts, nil
 }
 
-// Exists reports whether there is any object under a layer's key.
+// PresignGet allows a layer to be read. It returns a request for each of its objects.
+func (l *Layers) PresignGet(layer catalog.Layer) (gets []Transfer, err error) {
+	gets = make([]Transfer, layer.Spec.Objects())
+	for n := range gets {
+		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), transferLife)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return gets, nil
+}
+
+// Exists reports whether there is any object under one of a layer's keys.
 func (l *Layers) Exists(ctx context.Context, id ids.Layer) (bool, error) {
-	const noSuchSize = -1
-	switch err := l.bucket(id).Verify(ctx, l.Key(id), noSuchSize, [32]byte{}); {
-	case errors.Is(err, ErrMismatch):
-		return true, nil
-	case errors.Is(err, ErrMissing):
-		return false, nil
-	default:
+	keys, err := l.findKeys(ctx, id)
+	if err != nil {
 		return false, err
 	}
+	// A listing may be stale, so only a HEAD counts.
+	for _, key := range keys {
+		if _, err := l.bucket(id).Head(ctx, key); !errors.Is(err, ErrMissing) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
-// Delete returns the layers that the store says are gone, and one of the
-// errors of the others.
-func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) ([]catalog.Doomed, error) {
-	type batch struct {
-		doomed  []catalog.Doomed
-		keys    []string
-		answers []error
+// findKeys is for a layer that has no row to say how many objects it has. It
+// returns the first key, and any other that the bucket lists.
+func (l *Layers) findKeys(ctx context.Context, id ids.Layer) ([]string, error) {
+	keys := []string{l.Key(id)}
+	for after := ""; ; {
+		objects, more, err := l.bucket(id).List(ctx, l.Key(id)+".", after)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range objects {
+			if listed, ours := l.repository.ParseKey(o.Key); ours && listed == id {
+				keys = append(keys, o.Key)
+			}
+		}
+		if !more || len(objects) == 0 {
+			return keys, nil
+		}
+		after = objects[len(objects)-1].Key
 	}
-	batches := make([]batch, len(l.buckets))
-	for _, d := range doomed {
+}
+
+// keysOf returns every key that a condemned layer may have an object under.
+func (l *Layers) keysOf(ctx context.Context, d catalog.Doomed) ([]string, error) {
+	if d.Objects() == 0 {
+		return l.findKeys(ctx, d.Layer())
+	}
+	keys := make([]string, d.Objects())
+	for n := range keys {
+		keys[n] = l.repository.PartKey(d.Layer(), n)
+	}
+	return keys, nil
+}
+
+// Delete returns the layers of which the store says that every object is gone,
+// and one of the errors of the others.
+func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, failed error) {
+	keys := make([][]string, len(doomed))
+	errs := make([]error, len(doomed))
+	together(len(doomed), func(i int) { keys[i], errs[i] = l.keysOf(ctx, doomed[i]) })
+
+	// Each bucket gets its keys in batches. A key's owner is its layer's index in doomed.
+	batches := make([]struct {
+		keys   []string
+		owners []int
+	}, len(l.buckets))
+	for i, d := range doomed {
 		b := &batches[d.Layer().Bucket(len(batches))]
-		b.doomed, b.keys = append(b.doomed, d), append(b.keys, l.Key(d.Layer()))
+		b.keys = append(b.keys, keys[i]...)
+		b.owners = append(b.owners, slices.Repeat([]int{i}, len(keys[i]))...)
 	}
-	together(len(batches), func(i int) {
-		if b := &batches[i]; len(b.keys) > 0 {
-			b.answers = l.buckets[i].Delete(ctx, b.keys)
+	together(len(batches), func(bucket int) {
+		b := batches[bucket]
+		var answers []error
+		for some := range slices.Chunk(b.keys, pageSize) {
+			answers = append(answers, l.buckets[bucket].Delete(ctx, some)...)
+		}
+		for k, err := range answers {
+			if err != nil {
+				errs[b.owners[k]] = fmt.Errorf("deleting %s: %w", b.keys[k], err)
+			}
 		}
 	})
-	var gone []catalog.Doomed
-	var failed error
-	for _, b := range batches {
-		for i, err := range b.answers {
-			if err == nil {
-				gone = append(gone, b.doomed[i])
-			} else {
-				failed = fmt.Errorf("deleting %s: %w", b.keys[i], err)
-			}
+	for i, err := range errs {
+		if err == nil {
+			gone = append(gone, doomed[i])
+		} else {
+			failed = err
 		}
 	}
 	return gone, failed
 }
 
-// A Listed is a layer's object, as a listing shows it.
+// A Listed is a layer, as a listing shows it. Size is the total of its objects,
+// and Written is the time of the newest.
 type Listed struct {
 	ID            ids.Layer
 	Size, Written int64
 }
 
-// List returns the next objects of one shard and spread after a serial, in
+// List returns the next layers of one shard and spread after a serial, in
 // order. It skips keys that are not this repository's layers, and returns
 // nothing only at the end.
 func (l *Layers) List(ctx context.Context, after ids.Layer, spread int) (listed []Listed, more bool, err error) {
 	prefix := l.repository.Prefix(after.Shard, spread)
-	for last := prefix + after.String(); ; {
+	// This sorts after every key of that layer, and before those of the next.
+	for last := prefix + after.String() + ".999"; ; {
 		objects, more, err := l.buckets[spread%len(l.buckets)].List(ctx, prefix, last)
 		if err != nil {
 			return nil, false, err
 		}
-		for _, o := range objects {
-			if id, ours := l.repository.ParseKey(o.Key); ours {
-				listed = append(listed, Listed{id, o.Size, o.Written})
-			}
+		listed = l.addListed(listed, objects)
+		if !more {
+			return listed, false, nil
 		}
-		if len(listed) > 0 || !more {
-			return listed, more, nil
+		// The last layer may have more objects on the next page, so it is left for the next call.
+		if len(listed) > 1 {
+			return listed[:len(listed)-1], true, nil
 		}
 		if len(objects) == 0 {
 			return nil, false, fmt.Errorf("listing %s: the store returned an empty page", prefix)
@@ -156,39 +181,38 @@ func (l *Layers) List(ctx context.Context, after ids.Layer, spread int) (listed 
 	}
 }
 
-// AbortUploads aborts the unfinished multipart uploads of a shard's layers,
-// if abandoned says that they can never be needed.
-func (l *Layers) AbortUploads(ctx context.Context, shard ids.Shard, abandoned func(ids.Layer) (bool, error)) error {
-	for _, bucket := range l.buckets {
-		uploads, err := bucket.Uploads(ctx, l.repository.ShardPrefix(shard))
-		if err != nil {
-			return err
+// addListed adds a page of objects to the layers that they belong to.
+func (l *Layers) addListed(listed []Listed, objects []Object) []Listed {
+	for _, o := range objects {
+		id, ours := l.repository.ParseKey(o.Key)
+		if !ours {
+			continue
 		}
-		for _, upload := range uploads {
-			id, abort := l.repository.ParseKey(upload.Key)
-			if abort {
-				abort, err = abandoned(id)
-			}
-			if abort && err == nil {
-				err = bucket.Abort(ctx, upload)
-			}
-			if err != nil {
-				return err
-			}
+		if len(listed) == 0 || listed[len(listed)-1].ID != id {
+			listed = append(listed, Listed{ID: id})
 		}
+		layer := &listed[len(listed)-1]
+		layer.Size += o.Size
+		layer.Written = max(layer.Written, o.Written)
 	}
-	return nil
+	return listed
 }
 
-// together calls f for 0 to n-1 side by side, the last on this goroutine.
-func together(n int, f func(i int)) {
-	var wg sync.WaitGroup
-	for i := range n {
-		if i < n-1 {
-			wg.Go(func() { f(i) })
-		} else {
-			f(i)
+// together calls f for 0 to n-1, up to maxRequests at a time.
+func together(n int, f func(i int)) { sideBySide(n, maxRequests, f) }
+
+// sideBySide calls f for 0 to n-1, up to limit at a time. One of the callers is this goroutine.
+func sideBySide(n, limit int, f func(i int)) {
+	var taken atomic.Int64
+	work := func() {
+		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+			f(i - 1)
 		}
 	}
-	wg.Wait()
+	var others sync.WaitGroup
+	for range min(n, limit) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/parts"
 )
 
 const (
@@ -126,6 +125,26 @@ func (s *s3) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	return body, s.failed("read", key, err)
 }
 
+func (s *s3) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	var options minio.GetObjectOptions
+	from := fmt.Sprintf("%d-", offset)
+	if offset > 0 {
+		options.Set("Range", "bytes="+from)
+	}
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, key, options)
+	if code(err) == minio.NoSuchKey {
+		err = s.confirmMissing(ctx)
+	}
+	if err != nil {
+		return nil, "", s.failed("read", key, err)
+	}
+	if offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), "bytes "+from) {
+		body.Close()
+		return nil, "", s.failed("read", key, errors.New("the store did not send the range that was asked for"))
+	}
+	return body, strings.Trim(header.Get("ETag"), `"`), nil
+}
+
 // confirmMissing returns ErrMissing if the bucket is there. The client reports
 // any 404 that it cannot parse as a missing key, even one from a wrong server.
 func (s *s3) confirmMissing(ctx context.Context) error {
@@ -140,37 +159,16 @@ func (s *s3) confirmMissing(ctx context.Context) error {
 }
 
 func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
-	return s.VerifyParts(ctx, key, size, 0, sum)
-}
-
-func (s *s3) VerifyParts(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
-	head, err := s.head(ctx, key)
-	if err != nil {
-		return s.failed("verify", key, err)
-	}
-	text, count, _ := strings.Cut(head.Header.Get(checksumHeader), "-")
-	stored, bad := base64.StdEncoding.DecodeString(text)
-	wantCount := ""
-	if partSize > 0 {
-		wantCount = strconv.Itoa(parts.Count(size, partSize))
-	}
+	head, err := s.Head(ctx, key)
 	switch {
-	case head.StatusCode == http.StatusNotFound:
-		// The reply to a HEAD does not say whether the key or the bucket is missing.
-		return s.verifyBytes(ctx, key, size, partSize, sum)
-	case head.StatusCode != http.StatusOK:
-		err = errors.New(head.Status)
-	case head.ContentLength < 0:
-		err = errors.New("the store's reply has no size")
-	case head.ContentLength != size:
-		err = ErrMismatch
-	case bad != nil || len(stored) != len(sum) || count != wantCount:
-		// The store has no checksum, or one over other parts.
-		return s.verifyBytes(ctx, key, size, partSize, sum)
-	case [32]byte(stored) != sum:
-		err = ErrMismatch
+	case err != nil:
+		return err
+	case head.Size != size, head.HasChecksum && head.SHA256 != sum:
+		return s.failed("verify", key, ErrMismatch)
+	case !head.HasChecksum:
+		return s.verifyBytes(ctx, key, size, sum)
 	}
-	return s.failed("verify", key, err)
+	return nil
 }
 
 func (s *s3) Head(ctx context.Context, key string) (Head, error) {
@@ -188,7 +186,7 @@ func (s *s3) Head(ctx context.Context, key string) (Head, error) {
 	if err != nil {
 		return Head{}, s.failed("head", key, err)
 	}
-	head := Head{Size: resp.ContentLength}
+	head := Head{Size: resp.ContentLength, ETag: strings.Trim(resp.Header.Get("ETag"), `"`)}
 	stored, err := base64.StdEncoding.DecodeString(resp.Header.Get(checksumHeader))
 	if err == nil && len(stored) == sha256.Size {
 		head.SHA256 = [sha256.Size]byte(stored)
@@ -219,15 +217,15 @@ func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
 	return resp, resp.Body.Close()
 }
 
-func (s *s3) verifyBytes(ctx context.Context, key string, size, partSize int64, sum [32]byte) error {
+func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]byte) error {
 	body, err := s.Open(ctx, key)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	hash := parts.NewHash(partSize)
+	hash := sha256.New()
 	n, err := io.Copy(hash, body)
-	if err == nil && (n != size || hash.Sum() != sum) {
+	if err == nil && (n != size || [sha256.Size]byte(hash.Sum(nil)) != sum) {
 		err = ErrMismatch
 	}
 	return s.failed("verify", key, err)
@@ -277,33 +275,6 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 		return nil, false, s.failed("list", prefix, err)
 	}
 	return objects, false, nil
-}
-
-func (s *s3) Uploads(ctx context.Context, prefix string) ([]Upload, error) {
-	var uploads []Upload
-	var page minio.ListMultipartUploadsResult
-	for {
-		var err error
-		page, err = s.core.ListMultipartUploads(ctx, s.bucket, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", pageSize)
-		if err != nil {
-			return nil, s.failed("list uploads", prefix, err)
-		}
-		for _, u := range page.Uploads {
-			uploads = append(uploads, Upload{Key: u.Key, ID: u.UploadID})
-		}
-		if !page.IsTruncated {
-			return uploads, nil
-		}
-	}
-}
-
-// Abort succeeds if the upload is already gone, so that it can be repeated.
-func (s *s3) Abort(ctx context.Context, upload Upload) error {
-	err := s.core.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.ID)
-	if code(err) == minio.NoSuchUpload {
-		return nil
-	}
-	return s.failed("abort", upload.Key, err)
 }
 
 func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -68,7 +69,10 @@ func s3Client(store config.Store) (*minio.Client, error) {
 	})
 }
 
-// objects returns the size of each layer in the buckets, by its key, and the uploads that are open.
+// partSuffix ends the key of each of a layer's objects but the first.
+var partSuffix = regexp.MustCompile(`\.[0-9]{3}$`)
+
+// objects returns the size of each layer in the buckets, by the key of its first object.
 func (a *audit) objects() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	for _, store := range a.file.Stores() {
@@ -77,14 +81,10 @@ func (a *audit) objects() (map[string]int64, error) {
 			return nil, err
 		}
 		for o := range s3.ListObjectsIter(a.ctx, store.Bucket, minio.ListObjectsOptions{Prefix: "layers/", Recursive: true}) {
-			if sizes[o.Key] = o.Size; o.Err != nil {
+			if o.Err != nil {
 				return nil, o.Err
 			}
-		}
-		for u := range s3.ListIncompleteUploads(a.ctx, store.Bucket, "layers/", true) {
-			if sizes["an upload to "+u.Key] = 0; u.Err != nil {
-				return nil, u.Err
-			}
+			sizes[partSuffix.ReplaceAllString(o.Key, "")] += o.Size
 		}
 	}
 	return sizes, nil

@@ -21,8 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sumAttribute holds an object's SHA-256 or, for one made of parts, the SHA-256
-// of theirs and then their count in two bytes. It is small enough to fit in the inode.
+// sumAttribute holds an object's SHA-256. It is small enough to fit in the inode.
 const sumAttribute = "user.sha256"
 
 // stagingDirs is how many directories new files are spread over. The kernel
@@ -482,12 +481,12 @@ func (f *files) openLocked(key string) (object, error) {
 }
 
 func readSum(file *os.File) []byte {
-	sum := make([]byte, sha256.Size+2)
+	sum := make([]byte, sha256.Size)
 	n, err := unix.Fgetxattr(int(file.Fd()), sumAttribute, sum)
-	if err != nil || n != sha256.Size && n != len(sum) {
+	if err != nil || n != len(sum) {
 		return nil
 	}
-	return sum[:n]
+	return sum
 }
 
 // remove returns an error for each key that may still have an object.

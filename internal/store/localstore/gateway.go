@@ -2,15 +2,12 @@ package localstore
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -32,8 +29,6 @@ type gateway struct {
 	files  *files
 	posix  *posix.Posix
 	writes *semaphore.Weighted
-
-	uploads sync.Map // of *upload, by ID
 }
 
 var (
@@ -142,11 +137,7 @@ func checksum(sum []byte) *string {
 	if sum == nil {
 		return nil
 	}
-	text := base64.StdEncoding.EncodeToString(sum[:sha256.Size])
-	if count := sum[sha256.Size:]; len(count) > 0 {
-		text = fmt.Sprint(text, "-", binary.BigEndian.Uint16(count))
-	}
-	return &text
+	return new(base64.StdEncoding.EncodeToString(sum))
 }
 
 func (g *gateway) GetObject(_ context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {

@@ -4,8 +4,8 @@
 //
 // No reply to a PUT, HEAD or GET, a 412 included, vouches for anything that a
 // power cut could take. A DELETE promises less: an object that a power cut
-// brings back is a stray, and the reconciler removes it again. The parts of a
-// multipart upload are not synced: only the completion vouches, and a restart aborts the rest.
+// brings back is a stray, and the reconciler removes it again.
+// There are no multipart uploads, because Tidemark makes none.
 package localstore
 
 import (

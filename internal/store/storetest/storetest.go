@@ -33,14 +33,12 @@ func Run(t *testing.T, b store.Bucket) {
 		"ReplaceRace":         trial.replaceRace,
 		"Verify":              trial.verify,
 		"Delete":              trial.delete,
+		"OpenFrom":            trial.openFrom,
 		"List":                trial.list,
 		"ChurnInOnePrefix":    trial.churn,
 		"PresignedTransfers":  trial.transfers,
 		"PresignedPutIsBound": trial.boundPut,
 		"PresignedURLExpires": trial.expiry,
-		"Uploads":             trial.uploads,
-		"Multipart":           trial.multipart,
-		"UnfinishedMultipart": trial.unfinishedMultipart,
 		"Cancelled":           trial.cancelled,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,6 +117,24 @@ func (t trial) verify() {
 	t.want("create", t.Create(t.ctx, key, data), nil)
 	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), store.ErrMismatch)
 	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), store.ErrMismatch)
+}
+
+func (t trial) openFrom() {
+	key := t.prefix + "key"
+	_, _, err := t.OpenFrom(t.ctx, key, 2)
+	t.want("open too early", err, store.ErrMissing)
+	t.want("create", t.Create(t.ctx, key, []byte("bytes")), nil)
+	head, err := t.Head(t.ctx, key)
+	t.want("head", err, nil)
+	for offset, want := range map[int64]string{0: "bytes", 2: "tes", 4: "s"} {
+		body, etag, err := t.OpenFrom(t.ctx, key, offset)
+		t.want("open", err, nil)
+		got, err := io.ReadAll(body)
+		t.want("read", errors.Join(err, body.Close()), nil)
+		if string(got) != want || etag == "" || etag != head.ETag {
+			t.Fatalf("read %q with the ETag %q, want %q with %q", got, etag, want, head.ETag)
+		}
+	}
 }
 
 func (t trial) delete() {
@@ -209,12 +225,6 @@ func (t trial) churn() {
 // send makes a presigned request, and returns the reply's status and body.
 func (t trial) send(method string, transfer store.Transfer, body []byte) (int, []byte) {
 	t.Helper()
-	resp, reply := t.exchange(method, transfer, body)
-	return resp.StatusCode, reply
-}
-
-func (t trial) exchange(method string, transfer store.Transfer, body []byte) (*http.Response, []byte) {
-	t.Helper()
 	req, err := http.NewRequestWithContext(t.ctx, method, transfer.URL, bytes.NewReader(body))
 	t.want("request", err, nil)
 	for name, value := range transfer.Headers {
@@ -225,7 +235,7 @@ func (t trial) exchange(method string, transfer store.Transfer, body []byte) (*h
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
 	t.want(method, err, nil)
-	return resp, reply
+	return resp.StatusCode, reply
 }
 
 func (t trial) presignPut(key string, data []byte, valid time.Duration) store.Transfer {
@@ -307,28 +317,6 @@ func (t trial) expiry() {
 	}
 }
 
-func (t trial) uploads() {
-	var begun []store.Upload
-	for _, name := range []string{"in/a", "in/b", "out/c"} {
-		upload, err := t.Begin(t.ctx, t.prefix+name)
-		t.want("begin", err, nil)
-		begun = append(begun, upload)
-	}
-	for i, upload := range begun[:2] {
-		if got, err := t.Uploads(t.ctx, t.prefix+"in/"); err != nil || !slices.Equal(got, begun[i:2]) {
-			t.Fatalf("got %v, %v, want %v", got, err, begun[i:2])
-		}
-		t.want("abort", t.Abort(t.ctx, upload), nil)
-		t.want("abort again", t.Abort(t.ctx, upload), nil)
-	}
-	if got, err := t.Uploads(t.ctx, t.prefix); err != nil || !slices.Equal(got, begun[2:]) {
-		t.Fatalf("got %v, %v, want %v", got, err, begun[2:])
-	}
-	if got, _ := t.listAll(t.prefix, ""); len(got) != 0 {
-		t.Fatalf("unfinished uploads are listed as objects: %v", got)
-	}
-}
-
 func (t trial) cancelled() {
 	ctx, cancel := context.WithCancel(t.ctx)
 	cancel()
@@ -349,8 +337,8 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 	_, _, errs["Read"] = b.Read(ctx, key)
 	_, errs["Open"] = b.Open(ctx, key)
 	_, _, errs["List"] = b.List(ctx, "storetest/", "")
-	_, errs["Begin"] = b.Begin(ctx, key)
-	_, errs["Uploads"] = b.Uploads(ctx, "storetest/")
+	_, errs["Head"] = b.Head(ctx, key)
+	_, _, errs["OpenFrom"] = b.OpenFrom(ctx, key, 1)
 	for call, err := range errs {
 		if err == nil || errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrMismatch) {
 			t.Errorf("%s: got %v, want an error that decides nothing", call, err)

@@ -58,7 +58,4 @@ func (c *checker) finishBucket(e *history.Event) {
 			c.fail(OwnKeysOnly, "%s is not a layer of this repository, but it is gone at %s", id(key), e.Start)
 		}
 	}
-	for _, key := range e.Problems {
-		c.fail(Reclaimed, "an abandoned upload of %s is still there at %s", id(path.Base(key)), e.Start)
-	}
 }

@@ -208,10 +208,9 @@ var forbidden = map[Rule]map[string]func(story){
 		"a token expires early": func(s story) { refuse(s.again("pin", 45), tokenExpired) },
 	},
 	Reclaimed: {
-		"garbage stays":             func(s story) { s["empty bucket"].Keys = s["full bucket"].Keys },
-		"a stray stays":             func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("stray")} },
-		"an abandoned upload stays": func(s story) { s["empty bucket"].Problems = []string{key("leaf")} },
-		"a fence leaks a hold":      func(s story) { delete(s, "release"); s.move("fence", 40); s.again("holds", 75).Settled = true },
+		"garbage stays":        func(s story) { s["empty bucket"].Keys = s["full bucket"].Keys },
+		"a stray stays":        func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("stray")} },
+		"a fence leaks a hold": func(s story) { delete(s, "release"); s.move("fence", 40); s.again("holds", 75).Settled = true },
 	},
 	LeavesFirst: {
 		"the root goes first":                 func(s story) { s.move("sweep root", 48) },

@@ -55,8 +55,7 @@ const (
 	Exit Op = "exit"
 	// Recovery is a wait, with no fault in the way, for the cluster to serve.
 	Recovery Op = "recovery"
-	// Bucket lists the Keys of every object, and the unfinished uploads as
-	// Problems, once the collector has had its time.
+	// Bucket lists the Keys of every object, once the collector has had its time.
 	Bucket Op = "bucket"
 	// Inspection has the Problems that a shard reports about itself.
 	Inspection Op = "inspection"

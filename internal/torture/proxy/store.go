@@ -41,7 +41,7 @@ func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == http.MethodPost && query.Has("delete"):
 		answer = s.delete(r.Context(), m, parseBatch(m.body))
-	case r.Method == http.MethodDelete && !query.Has("uploadId"):
+	case r.Method == http.MethodDelete:
 		answer = s.delete(r.Context(), m, batch{Objects: []entry{{Key: key}}})
 	case s.happens(SlowDown):
 		answer = slowDown()

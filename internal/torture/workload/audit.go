@@ -164,7 +164,7 @@ func (w *Workload) recordBucket(ctx context.Context, patience time.Duration, ref
 	deadline := time.Now().Add(patience)
 	persist(ctx, func() bool {
 		e.Start = w.record.Now()
-		e.Keys, e.Problems, err = w.listBuckets(ctx)
+		e.Keys, err = w.listBuckets(ctx)
 		e.Problems = slices.DeleteFunc(e.Problems, func(key string) bool { return !garbage(key) })
 		return err == nil && len(e.Problems) == 0 && !slices.ContainsFunc(e.Keys, garbage) || time.Now().After(deadline)
 	})

@@ -168,22 +168,15 @@ func (w *Workload) plantDecoys(ctx context.Context, like *Layer) {
 	w.record.Add(history.Event{Op: history.Decoy, Start: w.record.Now(), Keys: keys})
 }
 
-// listBuckets returns the keys of all objects and of all unfinished uploads.
-func (w *Workload) listBuckets(ctx context.Context) (objects, uploads []string, err error) {
+// listBuckets returns the keys of all objects.
+func (w *Workload) listBuckets(ctx context.Context) (objects []string, err error) {
 	for _, b := range w.buckets {
 		for object := range b.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Recursive: true}) {
 			if object.Err != nil {
-				return nil, nil, object.Err
+				return nil, object.Err
 			}
 			objects = append(objects, object.Key)
 		}
-		page, err := b.ListMultipartUploads(ctx, b.name, "layers/", "", "", "", 1000)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, upload := range page.Uploads {
-			uploads = append(uploads, upload.Key)
-		}
 	}
-	return objects, uploads, ctx.Err()
+	return objects, ctx.Err()
 }

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
@@ -172,10 +170,6 @@ func (s *Session) abandon() {
 		s.keep(snapshot)
 	}
 	s.Release(d.Hold)
-	if b := s.bucketOf(missing); s.oneIn(10) && s.host.alive.Err() == nil {
-		// Whether the store began it does not matter, if none is left in the end.
-		_, _ = b.NewMultipartUpload(s.ctx, b.name, missing.key, minio.PutObjectOptions{})
-	}
 }
 
 // crowd makes a parent so popular that its children go to other shards. They

@@ -1,23 +1,25 @@
 package shard
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"math/bits"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/parts"
-	"github.com/tidemark/tidemark/internal/store"
 )
 
 const (
-	// These are the powers of two within S3's limits on a part.
-	minPartSize, maxPartSize = 8 << 20, 4 << 30
+	// A part's size is a power of two, and one PUT carries at most 5 GiB.
+	minPartSize = 64 << 10
+	maxPartSize = 4 << 30
+	// maxSmallParts is how many parts a layer may have, unless they are of the
+	// largest size. It bounds the URLs in a pin's reply.
+	maxSmallParts = 32
 	// maxParts is for all layers of a request, so that their URLs fit in a reply.
-	maxParts = 512
+	maxParts = ids.MaxParts
 )
 
 // partShift checks a layer's size and the size of its parts.
@@ -31,6 +33,8 @@ func (f *form) partShift(l *api.LayerSpec) uint8 {
 		f.reject("layers.part_size", "use 0, or a power of two from %d to %d", minPartSize, int64(maxPartSize))
 	case size <= part || size > maxParts*part:
 		f.reject("layers.size", "use enough for 2 to %d parts", maxParts)
+	case size > maxSmallParts*part && part < maxPartSize:
+		f.reject("layers.part_size", "use at most %d parts, or parts of %d bytes", maxSmallParts, int64(maxPartSize))
 	default:
 		return uint8(bits.TrailingZeros64(uint64(part)))
 	}
@@ -69,21 +73,12 @@ func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 	return sums
 }
 
-// presignParts returns nil if there is nothing left to upload. It comes after
-// the decision, so a store that fails here decides nothing.
-func (s *Shard) presignParts(ctx context.Context, l catalog.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
-	defer cancel()
-	m, err := s.Store.PresignParts(ctx, l, partSums(declared))
-	if errors.Is(err, store.ErrExists) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// presignUpload allows the upload of each of a layer's objects.
+func (s *Shard) presignUpload(l catalog.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
+	sums := [][sha256.Size]byte{l.Spec.SHA256}
+	if l.Spec.PartShift != 0 {
+		sums = partSums(declared)
 	}
-	reply := transferReply(m.Complete)
-	reply.Upload = m.ID
-	for _, part := range m.Parts {
-		reply.Parts = append(reply.Parts, transferReply(part))
-	}
-	return reply, nil
+	puts, err := s.Store.PresignPut(l, sums)
+	return transferReply(puts), err
 }

@@ -2,7 +2,8 @@ package test
 
 import (
 	"bytes"
-	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -19,37 +20,53 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/parts"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-func TestMultipart(t *testing.T) {
+func TestParts(t *testing.T) {
 	play(t, 3, 2, []scenario{
 		{"Layers", layersInParts},
 		{"MalformedParts", malformedParts},
 		{"EveryRequestFailsOnce", everyRequestFailsOnce},
 		{"StoreRestarts", storeRestartsMidUpload},
 		{"Abandoned", abandonedUpload},
+		{"LateParts", lateParts},
+		{"RangesCrossParts", rangesCrossParts},
 		{"NodesDieUnderLoad", nodesDieUnderPushes},
 	})
 }
 
 // threeParts is the smallest size that has a first, a middle and a last part.
-const threeParts = 16<<20 + 5
+const threeParts = 2*partSize + 5
+
+const partSize = 8 << 20
 
 func (w *world) split(data []byte) client.Source {
 	w.Helper()
-	source, err := client.Split(w.ctx, "disk", bytes.NewReader(data), int64(len(data)))
+	source, err := client.SplitAbove(w.ctx, "disk", bytes.NewReader(data), int64(len(data)), partSize)
 	w.check(err)
 	return source
 }
 
-func (w *world) uploads() []store.Upload {
+// objectsOf returns the keys in the bucket that begin with a layer's.
+func (w *world) objectsOf(l *api.Layer) (keys []string) {
 	w.Helper()
 	bucket, err := store.NewS3(w.cluster.Buckets()[0])
 	w.check(err)
-	uploads, err := bucket.Uploads(w.ctx, "layers/")
+	objects, _, err := bucket.List(w.ctx, l.Key, "")
 	w.check(err)
-	return uploads
+	for _, o := range objects {
+		keys = append(keys, o.Key)
+	}
+	return keys
+}
+
+// putPart uploads one part of a layer by hand, and returns the store's status.
+func (w *world) putPart(l *api.Layer, n int, data []byte) int {
+	w.Helper()
+	status, _ := w.transfer(http.MethodPut, l.Transfer.Parts[n], data[n*partSize:min((n+1)*partSize, len(data))])
+	return status
 }
 
 type roundTripper func(*http.Request) (*http.Response, error)
@@ -67,27 +84,30 @@ func (w *world) through(f roundTripper) {
 
 func (w *world) push(data []byte) string {
 	w.Helper()
-	s, err := files.Push(w.ctx, w.host, files.PushOptions{Files: []files.File{{Name: "disk", Path: w.file(data)}}})
+	s, err := files.Push(w.ctx, w.host, files.PushOptions{Files: []files.File{{Name: "disk", Path: w.file(data)}}, PartSize: partSize})
 	w.check(err)
 	return s.Id
 }
 
 func layersInParts(w *world) {
-	source := w.split(noise(threeParts))
-	draft := w.add("", append(randomLayers(1), source)...)
-	req := proto.CloneOf(draft.Request())
-	req.Presign = true
-	sign := func() *api.Transfer {
-		resp, err := w.sdk.Raw().AddLayers(w.ctx, req)
-		w.check(err)
-		return resp.Layers[1].Transfer
+	data := noise(threeParts)
+	source := w.split(data)
+	first := randomLayers(1)[0]
+	draft := w.add("", first, source)
+	small := draft.Layers()[0]
+	big := draft.Layers()[1]
+	content, err := io.ReadAll(io.NewSectionReader(first.Data, 0, first.Spec.Size))
+	w.check(err)
+	w.transfer(http.MethodPut, small.Transfer, content)
+	// The first and the last part are not enough.
+	for _, n := range []int{0, 2, 1} {
+		_, err := w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: draft.Head()})
+		w.wantError(err, api.LayerNotSealed)
+		w.expect(w.putPart(big, n, data) == http.StatusOK, "a part to be refused")
+		w.expect(w.putPart(big, n, data) == http.StatusPreconditionFailed, "a part to be stored twice")
 	}
-	first, second := sign(), sign()
-	w.expect(len(first.Parts) == 3 && second.Upload == first.Upload && len(w.uploads()) == 1, "a retry to begin another upload")
-	_, err := w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: draft.Head()})
-	w.wantError(err, api.LayerNotSealed)
-	w.check(draft.Upload(w.ctx))
-	w.expect(sign() == nil && len(w.uploads()) == 0, "an upload after the object is there")
+	keys := w.objectsOf(big)
+	w.expect(slices.Equal(keys, []string{big.Key, big.Key + ".001", big.Key + ".002"}), fmt.Sprint("the objects ", keys))
 	snapshot, err := draft.Publish(w.ctx, "", nil)
 	w.check(errors.Join(err, draft.Release(w.ctx)))
 
@@ -128,6 +148,14 @@ func malformedParts(w *world) {
 		spoil(spec)
 		w.wantError(add(spec), api.InvalidArgument)
 	}
+
+	// Many small parts would make a pin's reply large.
+	sums := make([][sha256.Size]byte, 33)
+	joined := parts.Join(sums)
+	w.wantError(add(&api.LayerSpec{
+		Kind: "disk", Size: 33 * partSize, PartSize: partSize,
+		Sha256: hex.EncodeToString(joined[:]), PartSha256: slices.Repeat([]string{hex.EncodeToString(sums[0][:])}, 33),
+	}), api.InvalidArgument)
 }
 
 // everyRequestFailsOnce loses the reply to each upload, and breaks each download halfway.
@@ -136,7 +164,7 @@ func everyRequestFailsOnce(w *world) {
 	var sent, fetched atomic.Int64
 	w.through(func(r *http.Request) (*http.Response, error) {
 		_, end, _ := strings.Cut(r.Header.Get("Range"), "-")
-		_, repeated := seen.LoadOrStore(r.Method+r.URL.Query().Get("partNumber")+end, true)
+		_, repeated := seen.LoadOrStore(r.Method+r.URL.Path+end, true)
 		resp, err := http.DefaultTransport.RoundTrip(r)
 		if err != nil {
 			return nil, err
@@ -161,46 +189,67 @@ func everyRequestFailsOnce(w *world) {
 
 func storeRestartsMidUpload(w *world) {
 	var once sync.Once
-	var uploads sync.Map
 	failed := make(chan error, 1)
 	w.through(func(r *http.Request) (*http.Response, error) {
-		if r.Method == http.MethodPost {
-			uploads.Store(r.URL.Query().Get("uploadId"), true)
-			once.Do(func() {
-				w.cluster.Stores()[0].Kill()
-				failed <- w.cluster.Stores()[0].Start()
-			})
-		}
-		return http.DefaultTransport.RoundTrip(r)
+		resp, err := http.DefaultTransport.RoundTrip(r)
+		// One part has been stored, and the others are on their way.
+		once.Do(func() {
+			w.cluster.Stores()[0].Kill()
+			failed <- w.cluster.Stores()[0].Start()
+		})
+		return resp, err
 	})
 	data := noise(threeParts)
 	snapshot := w.push(data)
 	w.check(<-failed)
-	count := 0
-	for range uploads.Range {
-		count++
-	}
-	w.expect(count == 2, fmt.Sprint(count, " uploads, not one that was lost and one more"))
 	w.cluster.Stores()[0].Kill()
 	w.restart(w.cluster.Stores()[0])
 	w.wantFiles(snapshot, map[string][]byte{"disk": data})
 }
 
 func abandonedUpload(w *world) {
-	ctx, cancel := context.WithCancel(w.ctx)
-	defer cancel()
-	w.through(func(r *http.Request) (*http.Response, error) {
-		if r.Method == http.MethodPost {
-			cancel()
-		}
-		return http.DefaultTransport.RoundTrip(r)
-	})
-	draft := w.add("", w.split(noise(threeParts)))
-	w.wantError(draft.Upload(ctx), context.Canceled)
+	data := noise(threeParts)
+	draft := w.add("", w.split(data))
+	l := draft.Layers()[0]
+	w.expect(w.putPart(l, 1, data) == http.StatusOK && w.putPart(l, 2, data) == http.StatusOK, "a part to be refused")
 	w.waitForMarks()
-	w.expect(slices.ContainsFunc(w.uploads(), func(u store.Upload) bool { return u.Key == draft.Layers()[0].Key }), "a held upload to be aborted")
+	w.expect(len(w.objectsOf(l)) == 2, "a part of a held layer to be deleted")
 	w.check(draft.Release(w.ctx))
-	eventually(w, "the upload is aborted", func() bool { return len(w.uploads()) == 0 })
+	w.waitUntilGone(l)
+	// The layer is called deleted only once all its parts are.
+	w.expect(len(w.objectsOf(l)) == 0, "a part to outlive its layer")
+}
+
+// lateParts has each part land by itself after the layer was deleted.
+func lateParts(w *world) {
+	data := noise(threeParts)
+	draft := w.add("", w.split(data))
+	l := draft.Layers()[0]
+	w.check(draft.Release(w.ctx))
+	w.waitUntilGone(l)
+	for n := range 3 {
+		w.expect(w.putPart(l, n, data) == http.StatusOK, "a part to be refused")
+		eventually(w, "the late part is deleted", func() bool { return len(w.objectsOf(l)) == 0 })
+	}
+}
+
+func rangesCrossParts(w *world) {
+	data := noise(threeParts)
+	draft := w.add("", w.split(data))
+	w.check(draft.Seal(w.ctx))
+	hold, err := w.host.PinLayer(w.ctx, draft.Head())
+	w.check(err)
+	for _, r := range [][2]int{
+		{0, threeParts}, {partSize - 1, partSize + 1}, {partSize - 1, partSize}, {partSize, partSize + 1},
+		{partSize - 3, 2*partSize + 3}, {2 * partSize, threeParts}, {partSize, partSize},
+	} {
+		got := make([]byte, r[1]-r[0])
+		w.check(hold.ReadRange(w.ctx, 0, got, int64(r[0])))
+		w.expect(bytes.Equal(got, data[r[0]:r[1]]), fmt.Sprint("other bytes in the range ", r))
+	}
+	whole, err := hold.Read(w.ctx, 0)
+	w.expect(err == nil && bytes.Equal(whole, data), fmt.Sprint("other bytes in the whole layer, or ", err))
+	w.check(errors.Join(hold.Release(w.ctx), draft.Release(w.ctx)))
 }
 
 // nodesDieUnderPushes has hosts push, restore and delete their parents, while
@@ -220,7 +269,7 @@ func nodesDieUnderPushes(w *world) {
 				for parent, n := "", 0; !stop.Load(); n++ {
 					copy(data, noise([]int{block, len(data)}[n%2]))
 					s, err := files.Push(w.ctx, w.host, files.PushOptions{
-						Parent: parent, Files: []files.File{{Name: "disk", Path: w.file(data)}}, Namespace: w.namespace(),
+						Parent: parent, Files: []files.File{{Name: "disk", Path: w.file(data)}}, Namespace: w.namespace(), PartSize: partSize,
 					})
 					w.check(err)
 					if parent != "" {

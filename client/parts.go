@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/parts"
+)
+
+const (
+	// DefaultPartSize is the most that Split leaves in one piece, and the least
+	// that it puts in a part. One stream sends that in a third of a second.
+	DefaultPartSize = 32 << 20
+	// A layer has at most maxParts parts, unless they are of the largest size.
+	maxParts      = 32
+	maxPartSize   = 4 << 30
+	parallelParts = 16
+	// readSize is how much of a Source is read at once.
+	readSize = 1 << 20
+)
+
+// Split is Scan for data of any size up to 2 TiB. Above DefaultPartSize it is
+// hashed and uploaded in parts, side by side, and its checksum is one over those parts.
+func Split(ctx context.Context, kind string, data io.ReaderAt, size int64) (Source, error) {
+	return SplitAbove(ctx, kind, data, size, DefaultPartSize)
+}
+
+// SplitAbove is Split with another least size for parts: a power of two from 64 KiB to 4 GiB.
+func SplitAbove(ctx context.Context, kind string, data io.ReaderAt, size, partSize int64) (Source, error) {
+	if partSize <= 0 {
+		return Source{}, fmt.Errorf("a part cannot have %d bytes", partSize)
+	}
+	for parts.Count(size, partSize) > maxParts && partSize < maxPartSize {
+		partSize *= 2
+	}
+	sums := make([][sha256.Size]byte, max(1, parts.Count(size, partSize)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), 32))
+	for i := range sums {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			offset, length := parts.Range(size, partSize, i)
+			sum := parts.NewHash(0)
+			source := &watchedSource{data: data}
+			_, err := io.Copy(sum, source.section(offset, length))
+			sums[i] = sum.Sum()
+			return cmp.Or(source.failed(), err)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Source{}, err
+	}
+	spec, whole := &api.LayerSpec{Kind: kind, Size: size}, sums[0]
+	if len(sums) > 1 {
+		spec.PartSize, whole = partSize, parts.Join(sums)
+		for _, sum := range sums {
+			spec.PartSha256 = append(spec.PartSha256, hex.EncodeToString(sum[:]))
+		}
+	}
+	spec.Sha256 = hex.EncodeToString(whole[:])
+	return Source{spec, data}, nil
+}
+
+// An extent is the part of a layer's bytes that one object holds.
+type extent struct {
+	index        int
+	offset, size int64
+}
+
+// extents returns one for each of a layer's objects.
+func extents(spec *api.LayerSpec) []extent {
+	if spec.PartSize <= 0 {
+		return []extent{{size: spec.Size}}
+	}
+	all := make([]extent, parts.Count(spec.Size, spec.PartSize))
+	for n := range all {
+		offset, size := parts.Range(spec.Size, spec.PartSize, n)
+		all[n] = extent{index: n, offset: offset, size: size}
+	}
+	return all
+}
+
+// onObject gives a mover the request for one of a layer's objects.
+type onObject struct {
+	index int
+	mover mover
+}
+
+func (o onObject) try(ctx context.Context, store *http.Client, t *api.Transfer) error {
+	switch {
+	case o.index < len(t.GetParts()):
+		t = t.Parts[o.index]
+	case t != nil && o.index > 0:
+		return fmt.Errorf("the node gave no URL for part %d", o.index)
+	}
+	return o.mover.try(ctx, store, t)
+}
+
+// uploadObjects moves each of a layer's objects by itself, with its own retries.
+func (d *Draft) uploadObjects(ctx context.Context, i int) error {
+	source := d.sources[i]
+	send := func(ctx context.Context, e extent) error {
+		return d.move(ctx, i, d.sign, onObject{e.index, upload{source.Data, e}})
+	}
+	all := extents(source.Spec)
+	if len(all) == 1 {
+		return send(ctx, all[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelParts)
+	for _, e := range all {
+		group.Go(func() error { return send(ctx, e) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// maxReadings is how many unfinished readings of layers a node remembers.
+	// One takes about 200 bytes for each of the layer's objects.
+	maxReadings = 4096
+	// maxStreams is how many objects a node reads at once, and maxLayerStreams
+	// how many of one layer, so that a big layer leaves room for small ones.
+	maxStreams      = 128
+	maxLayerStreams = 8
+)
+
+// ErrUnfinished means that a call has read some more of a layer, but not yet
+// all of it. It decides nothing, and the next call goes on from there.
+var ErrUnfinished = errors.New("still being read")
+
+// A reading is how far a layer's bytes have been hashed. It outlives the call
+// that began it, because reading a big layer takes longer than any one call.
+// No work is done between calls, so a caller that gives up leaves none behind.
+type reading struct {
+	turn    *semaphore.Weighted // held by the one call that is reading
+	objects []objectReading
+	used    uint64 // when it was last asked for, by the count in readings
+}
+
+type objectReading struct {
+	etag string // of the object whose bytes these are
+	hash hash.Hash
+	done int64
+}
+
+// readings are a node's unfinished readings. The zero value is ready for use.
+type readings struct {
+	mu      sync.Mutex
+	byLayer map[ids.Layer]*reading
+	uses    uint64
+	streams *semaphore.Weighted
+}
+
+// of finds or begins the reading of a layer. To make room, it forgets the
+// reading that has not been asked for for longest.
+func (r *readings) of(id ids.Layer) *reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byLayer == nil {
+		r.byLayer = map[ids.Layer]*reading{}
+		r.streams = semaphore.NewWeighted(maxStreams)
+	}
+	if r.byLayer[id] == nil {
+		if len(r.byLayer) >= maxReadings {
+			delete(r.byLayer, r.oldest())
+		}
+		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1)}
+	}
+	r.uses++
+	r.byLayer[id].used = r.uses
+	return r.byLayer[id]
+}
+
+func (r *readings) oldest() (oldest ids.Layer) {
+	used := r.uses + 1
+	for id, reading := range r.byLayer {
+		if reading.used < used {
+			oldest = id
+			used = reading.used
+		}
+	}
+	return oldest
+}
+
+func (r *readings) forget(id ids.Layer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.byLayer, id)
+}
+
+// read hashes what is left of a layer, and returns nil if its checksum is the
+// declared one. The heads are what the store has just said about its objects.
+func (l *Layers) read(ctx context.Context, layer catalog.Layer, heads []Head) error {
+	r := l.readings.of(layer.ID)
+	if err := r.turn.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w by another call: %v", ErrUnfinished, err)
+	}
+	defer r.turn.Release(1)
+	r.keepOnly(heads)
+	before := r.done()
+	errs := make([]error, len(heads))
+	sideBySide(len(heads), maxLayerStreams, func(n int) {
+		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n])
+	})
+	if err := clearest(errs); err != nil {
+		if !decides(err) && r.done() > before {
+			return fmt.Errorf("%w, %d of %d bytes so far: %v", ErrUnfinished, r.done(), layer.Spec.Size, err)
+		}
+		return err
+	}
+	sums := make([][sha256.Size]byte, len(heads))
+	for n, o := range r.objects {
+		sums[n] = [sha256.Size]byte(o.hash.Sum(nil))
+	}
+	if layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
+		return ErrMismatch
+	}
+	return nil
+}
+
+// keepOnly starts again with each object that is not the one read so far.
+func (r *reading) keepOnly(heads []Head) {
+	if len(r.objects) != len(heads) {
+		r.objects = make([]objectReading, len(heads))
+	}
+	for n, head := range heads {
+		if o := r.objects[n]; o.hash == nil || o.etag != head.ETag {
+			r.objects[n] = objectReading{etag: head.ETag, hash: sha256.New()}
+		}
+	}
+}
+
+func (r *reading) done() (bytes int64) {
+	for _, o := range r.objects {
+		bytes += o.done
+	}
+	return bytes
+}
+
+func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading) error {
+	if o.done == size {
+		return nil
+	}
+	if err := l.readings.streams.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.readings.streams.Release(1)
+	key := l.repository.PartKey(id, n)
+	body, etag, err := l.bucket(id).OpenFrom(ctx, key, o.done)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if etag != o.etag {
+		return fmt.Errorf("%s has changed while it was read", key)
+	}
+	read, err := io.CopyN(o.hash, body, size-o.done)
+	o.done += read
+	return err
+}

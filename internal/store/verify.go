@@ -1,0 +1,184 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/parts"
+)
+
+const (
+	// maxRequests is how many requests one call sends to the store side by side.
+	maxRequests = 256
+	// tailSize is how much of the end of each object ReadTails reads.
+	tailSize = 4 << 10
+)
+
+// Verify says which layers are stored exactly as they were declared. A layer
+// that the store gave no clear answer about has no verdict, and the error says why.
+//
+// If the store keeps no checksums, Verify reads the bytes. When it is cut short,
+// the next call for the same layer goes on where this one stopped.
+func (l *Layers) Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	return l.verify(ctx, layers, false)
+}
+
+// ReadAll is like Verify, but reads every byte even if the store keeps checksums.
+func (l *Layers) ReadAll(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	return l.verify(ctx, layers, true)
+}
+
+// Present is like Verify, but never reads a layer's bytes. It compares the
+// size of each object, and the checksum if the store keeps one.
+func (l *Layers) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	_, answers := l.heads(ctx, layers)
+	return judge(layers, answers)
+}
+
+// ReadTails is like Present, and also reads the last bytes of each object. Ceph
+// keeps the start of an object with its name, and can lose the rest unnoticed.
+func (l *Layers) ReadTails(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	_, answers := l.heads(ctx, layers)
+	eachObject(layers, answers, func(i, n int) error {
+		size := layers[i].Spec.ObjectSize(n)
+		if size == 0 {
+			return nil
+		}
+		id := layers[i].ID
+		body, _, err := l.bucket(id).OpenFrom(ctx, l.repository.PartKey(id, n), max(size-tailSize, 0))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		_, err = io.CopyN(io.Discard, body, min(size, tailSize))
+		return err
+	})
+	return judge(layers, answers)
+}
+
+func (l *Layers) verify(ctx context.Context, layers []catalog.Layer, always bool) (catalog.Verdicts, error) {
+	heads, answers := l.heads(ctx, layers)
+	var read []int // indexes of the layers whose bytes must be read
+	for i, layer := range layers {
+		_, stored := storedChecksum(layer.Spec, heads[i])
+		if answers[i] == nil && (always || !stored) {
+			read = append(read, i)
+		}
+	}
+	together(len(read), func(k int) {
+		i := read[k]
+		answers[i] = l.read(ctx, layers[i], heads[i])
+	})
+	verdicts, err := judge(layers, answers)
+	// Sealing needs all its verdicts at once, so a layer that has been read is
+	// remembered until the others have been too.
+	if err == nil {
+		for _, i := range read {
+			l.readings.forget(layers[i].ID)
+		}
+	}
+	return verdicts, err
+}
+
+// heads asks about every object of the layers. A layer's answer is nil if all
+// that the store says agrees with its row.
+func (l *Layers) heads(ctx context.Context, layers []catalog.Layer) (heads [][]Head, answers []error) {
+	heads = make([][]Head, len(layers))
+	for i, layer := range layers {
+		heads[i] = make([]Head, layer.Spec.Objects())
+	}
+	answers = make([]error, len(layers))
+	eachObject(layers, answers, func(i, n int) (err error) {
+		id := layers[i].ID
+		heads[i][n], err = l.bucket(id).Head(ctx, l.repository.PartKey(id, n))
+		if err == nil && heads[i][n].Size != layers[i].Spec.ObjectSize(n) {
+			return ErrMismatch
+		}
+		return err
+	})
+	for i, layer := range layers {
+		sum, stored := storedChecksum(layer.Spec, heads[i])
+		if answers[i] == nil && stored && sum != layer.Spec.SHA256 {
+			answers[i] = ErrMismatch
+		}
+	}
+	return heads, answers
+}
+
+// storedChecksum returns a layer's checksum, if the store keeps one for each of its objects.
+func storedChecksum(spec catalog.Spec, heads []Head) (sum [sha256.Size]byte, stored bool) {
+	sums := make([][sha256.Size]byte, len(heads))
+	for n, head := range heads {
+		if !head.HasChecksum {
+			return sum, false
+		}
+		sums[n] = head.SHA256
+	}
+	return layerChecksum(spec, sums), true
+}
+
+// layerChecksum returns a layer's checksum, given those of its objects.
+func layerChecksum(spec catalog.Spec, sums [][sha256.Size]byte) [sha256.Size]byte {
+	if spec.PartShift == 0 {
+		return sums[0]
+	}
+	return parts.Join(sums)
+}
+
+// eachObject calls check for object n of layer i, side by side, for all the
+// layers whose answer is still nil. It then sets those answers.
+func eachObject(layers []catalog.Layer, answers []error, check func(i, n int) error) {
+	type object struct{ layer, n int }
+	var objects []object
+	errs := make([][]error, len(layers))
+	for i, layer := range layers {
+		if answers[i] == nil {
+			errs[i] = make([]error, layer.Spec.Objects())
+		}
+		for n := range errs[i] {
+			objects = append(objects, object{i, n})
+		}
+	}
+	together(len(objects), func(k int) {
+		o := objects[k]
+		errs[o.layer][o.n] = check(o.layer, o.n)
+	})
+	for i := range layers {
+		if answers[i] == nil {
+			answers[i] = clearest(errs[i])
+		}
+	}
+}
+
+// clearest returns one of the errors, and prefers one that decides.
+func clearest(errs []error) error {
+	if i := slices.IndexFunc(errs, decides); i >= 0 {
+		return errs[i]
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return errs[i]
+	}
+	return nil
+}
+
+// decides reports whether an error says that a layer is not stored as it was declared.
+func decides(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) }
+
+// judge turns each clear answer into a verdict.
+func judge(layers []catalog.Layer, answers []error) (catalog.Verdicts, error) {
+	verdicts := make(catalog.Verdicts, len(layers))
+	var unclear error
+	for i, err := range answers {
+		if err == nil || decides(err) {
+			verdicts[layers[i].ID] = err == nil
+		} else if !errors.Is(unclear, ErrUnfinished) { // the caller should learn of any progress
+			unclear = fmt.Errorf("layer %v: %w", layers[i].ID, err)
+		}
+	}
+	return verdicts, unclear
+}
