@@ -34,7 +34,7 @@ Read docs/operations.md first.`,
 	asker := &remote{}
 	asker.asksFirst(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
-		if err := layers.CheckMarkers(ctx); err != nil {
+		if err := layers.Check(ctx); err != nil {
 			return err
 		}
 		shards, err := backup.Verify(ctx, layers, args[0])

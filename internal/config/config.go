@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -39,6 +41,10 @@ type Node struct {
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
 
+	// BallastMiB is how much room is set aside in each bucket, so that it can
+	// still be emptied when it is full.
+	BallastMiB int `toml:"ballast_mib"`
+
 	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
 	BackupEvery time.Duration `toml:"backup_every,omitzero"`
 	// BackupKeep is how many backups the schedule leaves; 0 is all.
@@ -62,6 +68,41 @@ type Store struct {
 	Region    string `toml:"region,omitempty" json:"region,omitempty"`
 	AccessKey string `toml:"access_key" json:"access_key"`
 	SecretKey string `toml:"secret_key" json:"secret_key"`
+	// Prefix is a folder of the bucket that holds all of the repository's keys.
+	Prefix string `toml:"prefix,omitempty" json:"prefix,omitempty"`
+	// Addressing says where a URL has the bucket's name. If it is empty, that
+	// is the host's name at Amazon, and the path elsewhere.
+	Addressing string `toml:"addressing,omitempty" json:"addressing,omitempty"`
+}
+
+// The values of Store.Addressing.
+const (
+	AddressingPath          = "path"
+	AddressingVirtualHosted = "virtual-hosted"
+)
+
+// KeyPrefix returns what comes before each key: nothing, or Prefix with one slash at its end.
+func (s Store) KeyPrefix() string {
+	if s.Prefix == "" {
+		return ""
+	}
+	return strings.TrimSuffix(s.Prefix, "/") + "/"
+}
+
+func (s Store) check() error {
+	if _, err := parseURL("store.url", s.URL); err != nil {
+		return err
+	}
+	folder := strings.TrimSuffix(s.Prefix, "/")
+	switch {
+	case s.Bucket == "":
+		return fmt.Errorf("store.bucket: name the bucket at %s", s.URL)
+	case s.Prefix != "" && (!fs.ValidPath(folder) || folder == "."):
+		return fmt.Errorf(`store.prefix: %q is not like "team/snapshots"`, s.Prefix)
+	case s.Addressing != "" && s.Addressing != AddressingPath && s.Addressing != AddressingVirtualHosted:
+		return fmt.Errorf("store.addressing: use %q or %q, or leave it out", AddressingPath, AddressingVirtualHosted)
+	}
+	return nil
 }
 
 // Collector paces the background work. No promise of safety depends on it.
@@ -98,6 +139,7 @@ func Default() Node {
 		Replicas:     3,
 		ReplaceAfter: 2 * time.Minute,
 		CacheMiB:     1024,
+		BallastMiB:   64,
 		Hosts:        defaultHosts(),
 		Engine:       EngineRaft,
 		Postgres:     Postgres{Readers: 24},
@@ -169,11 +211,8 @@ func (n *Node) complete() error {
 		}
 	}
 	for _, s := range n.Stores {
-		if _, err := parseURL("store.url", s.URL); err != nil {
+		if err := s.check(); err != nil {
 			return err
-		}
-		if s.Bucket == "" {
-			return fmt.Errorf("store.bucket: name the bucket at %s", s.URL)
 		}
 	}
 	switch {
@@ -189,6 +228,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf(`backup_every: use a duration such as "6h", or leave it out`)
 	case n.BackupKeep != 0 && (n.BackupKeep < 2 || n.BackupEvery == 0):
 		return fmt.Errorf("backup_keep: use 2 or more, together with backup_every, or leave it out")
+	case n.BallastMiB < 1 || n.BallastMiB > 4096:
+		return fmt.Errorf("ballast_mib: use 1 to 4096")
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:

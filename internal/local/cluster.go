@@ -195,6 +195,7 @@ func (c *Cluster) configureNode(i int, join []string) error {
 		settings.Credential = c.credential(certs.Node)
 	}
 	settings.Shards, settings.Stores, settings.Join = c.plan.Shards, c.Buckets(), join
+	settings.BallastMiB = 1 // a cluster on one machine should start quickly, and take little room
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)
 	}

@@ -77,13 +77,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			chore.Run(ctx, log, append(local.Chores(collector.DefaultSizes.Batch), local.Collector.Brake()))
 			return nil
 		})
-		// Grants need no bucket. The collector does, and the wrong one would
-		// confirm every DELETE while the objects stay in the right one.
-		select {
-		case <-n.bucketsChecked:
-			chore.Run(ctx, log, append(local.Collector.Chores(), local.Settler.Chores()...))
-		case <-ctx.Done():
-		}
+		chore.Run(ctx, log, append(local.Collector.Chores(), local.Settler.Chores()...))
 		return nil
 	})
 	return group.Wait()

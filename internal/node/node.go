@@ -40,13 +40,11 @@ type node struct {
 	// These are nil on a node without authentication.
 	credential *certs.Credential
 	guard      *access.Guard
-
-	bucketsChecked chan struct{}
 }
 
 // Run serves until ctx ends or the node cannot go on.
 func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
-	n := &node{config: c, log: log, bucketsChecked: make(chan struct{})}
+	n := &node{config: c, log: log}
 	if c.Testing.ClockFile != "" {
 		n.clock.Follow(ctx, c.Testing.ClockFile)
 	}
@@ -83,7 +81,8 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
 	group.Go(func() error { return n.serve(ctx, listener, mux) })
-	group.Go(func() error { return n.checkBuckets(ctx) })
+	group.Go(func() error { return n.monitorBuckets(ctx) })
+	group.Go(func() error { return n.watchGeneration(ctx) })
 	return group.Wait()
 }
 

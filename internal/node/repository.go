@@ -50,25 +50,18 @@ func repositoryFile(r ids.Repository) string {
 	return fmt.Sprintf("%s %08x\n", r, crc32.ChecksumIEEE([]byte(r)))
 }
 
-// checkBuckets stops the node if its buckets are another repository's, or pass to another cluster.
-func (n *node) checkBuckets(ctx context.Context) error {
-	err := askStore(ctx, n.log, n.layers.CheckMarkers)
-	if err == nil {
-		close(n.bucketsChecked)
-		return n.watchGeneration(ctx)
-	} else if ctx.Err() != nil {
-		return nil
-	}
-	return err
+// monitorBuckets stops the node if it was started with another repository's buckets.
+func (n *node) monitorBuckets(ctx context.Context) error {
+	return n.layers.Monitor(ctx, store.MonitorOptions{Health: &n.health, Log: n.log, BallastSize: int64(n.config.BallastMiB) << 20})
 }
 
 // askStore repeats a question until the store gives an answer.
 func askStore(ctx context.Context, log *slog.Logger, ask func(context.Context) error) error {
 	for attempt := 0; ; attempt++ {
-		askCtx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		askCtx, cancel := context.WithTimeout(ctx, 15*time.Second)
 		err := ask(askCtx)
 		cancel()
-		if err == nil || errors.Is(err, store.ErrForeign) {
+		if err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrUnfit) || errors.Is(err, store.ErrRegion) {
 			return err
 		}
 		if attempt%40 == 0 {

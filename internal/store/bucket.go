@@ -4,6 +4,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 )
@@ -13,6 +14,23 @@ var (
 	ErrMissing  = errors.New("no such object")
 	ErrExists   = errors.New("the object already exists")
 	ErrMismatch = errors.New("the object does not have the declared size and checksum")
+)
+
+// What can be wrong with a bucket. None of these says what became of an object.
+var (
+	ErrFull   = errors.New("the bucket is full")
+	ErrRegion = errors.New("wrong region")
+	// ErrUnfit means that the bucket does not do what Tidemark's safety rests on.
+	ErrUnfit = errors.New("the bucket is unfit")
+	// ErrVersioned is also what a write or deletion returns if its reply shows
+	// versioning. Such a deletion frees nothing, and Ceph ignores such a write's condition.
+	ErrVersioned = fmt.Errorf("%w: it has versioning, and so keeps what is deleted", ErrUnfit)
+)
+
+// All of a repository's keys begin with one of these, after the store's own prefix.
+const (
+	layersPrefix = "layers/"
+	ownPrefix    = "tidemark/"
 )
 
 // An Object is an entry of a listing.
@@ -68,6 +86,13 @@ type Bucket interface {
 	// Delete removes up to 1,000 objects. It returns an error for each key,
 	// nil only where the store said that this very key is gone.
 	Delete(ctx context.Context, keys []string) []error
+
+	// CheckVersioning returns ErrVersioned if the bucket keeps what is deleted.
+	CheckVersioning(ctx context.Context) error
+
+	// ClockOffset returns how far the system's clock was ahead of the store's in
+	// the last reply, to within about a second. It does not use the network.
+	ClockOffset() time.Duration
 
 	// List returns the next keys under a prefix after a key, in order.
 	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)

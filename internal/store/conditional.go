@@ -25,8 +25,11 @@ const (
 	etagBare
 )
 
+// errStale means that the store answered a Replace with 412.
+var errStale = errors.New("the object has another version")
+
 func (s *s3) Read(ctx context.Context, key string) ([]byte, string, error) {
-	body, _, header, err := s.core.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, minio.GetObjectOptions{})
 	if code(err) == minio.NoSuchKey {
 		err = s.confirmMissing(ctx)
 	}
@@ -55,21 +58,20 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 	if forms[0] == etagUnknown {
 		forms = []int32{etagQuoted, etagBare}
 	}
-	var err error
 	for _, form := range forms {
 		etag := version
 		if form == etagQuoted {
 			etag = `"` + version + `"`
 		}
-		err = s.put(ctx, key, data, map[string]string{"If-Match": etag})
+		err := s.put(ctx, key, data, map[string]string{"If-Match": etag})
 		if err == nil {
 			s.etagForm.Store(form)
 		}
 		if code(err) != minio.PreconditionFailed {
-			break
+			return s.failed("replace", key, err)
 		}
 	}
-	return s.failed("replace", key, err)
+	return s.failed("replace", key, errStale)
 }
 
 // put goes past the client, which puts quotes around every ETag.
@@ -94,7 +96,7 @@ func (s *s3) put(ctx context.Context, key string, data []byte, headers map[strin
 	defer resp.Body.Close()
 	reply, _ := io.ReadAll(io.LimitReader(resp.Body, maxSmallObject))
 	if resp.StatusCode == http.StatusOK {
-		return nil
+		return versioned(resp.Header.Get("X-Amz-Version-Id"))
 	}
 	refusal := minio.ErrorResponse{StatusCode: resp.StatusCode}
 	_ = xml.Unmarshal(reply, &refusal) // the status is enough

@@ -190,3 +190,12 @@ func (e *examination) deletes(ctx context.Context) error {
 	}
 	return nil
 }
+
+// adviseIfDenied adds advice about permissions only to an error that is about them.
+func adviseIfDenied(err error, advice string) error {
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	if reply.Code != minio.AccessDenied {
+		return err
+	}
+	return advise(err, advice)
+}

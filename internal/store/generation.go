@@ -38,7 +38,9 @@ func (l *Layers) Cluster() ids.Repository {
 func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
 	repository, suffix, _ := strings.Cut(string(cluster), ".")
 	generation, _ := strconv.Atoi(suffix) // none is 0
-	return &Layers{repository: ids.Repository(repository), generation: generation, buckets: buckets}
+	l := &Layers{repository: ids.Repository(repository), generation: generation}
+	l.guard(buckets)
+	return l
 }
 
 // Find returns the repository that has the buckets, in its last generation, and

@@ -21,8 +21,9 @@ const transferLife = time.Hour
 type Layers struct {
 	repository ids.Repository
 	generation int
-	buckets    []Bucket
 	readings   readings
+	buckets    []Bucket // each is the guard with the same index
+	guards     []*guard
 }
 
 // Repository returns the repository's ID.

@@ -1,21 +1,22 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// markerKey is the object that says whose bucket this is. A catalog that took
-// over another's bucket would see every layer in it as a stray.
-const markerKey = "tidemark/repository.json"
+// markerKey is the object that says whose bucket this is. Without it, a node with
+// a mistake in its config would seal and delete layers in the wrong place.
+const markerKey = ownPrefix + "repository.json"
 
 type marker struct {
 	Repository ids.Repository `json:"repository"`
@@ -42,10 +43,9 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 		m.Bucket = i
 		_, err := readMarker(ctx, bucket)
 		if errors.Is(err, ErrMissing) {
-			text, _ := json.Marshal(m)
-			err = bucket.Create(ctx, markerKey, text)
+			err = markUnused(ctx, bucket, m)
 		}
-		if err != nil && !errors.Is(err, ErrExists) {
+		if err != nil {
 			return nil, err
 		}
 		if i == 0 {
@@ -59,36 +59,153 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 			m.Repository = layers.repository
 		}
 	}
-	return layers, layers.CheckMarkers(ctx)
-}
-
-// CheckMarkers returns ErrForeign unless the buckets are this repository's, in their order.
-func (l *Layers) CheckMarkers(ctx context.Context) error {
-	for i, bucket := range l.buckets {
-		switch m, err := readMarker(ctx, bucket); {
-		case errors.Is(err, ErrMissing):
-			return fmt.Errorf("%w: this node's directory belongs to repository %s, and store %d has no %s; use that repository's bucket, or an empty directory",
-				ErrForeign, l.repository, i+1, markerKey)
-		case err != nil:
-			return err
-		case m.Repository != l.repository:
-			return fmt.Errorf("%w: store %d belongs to another repository, %s, and this node's directory to %s; use a bucket and a directory that belong together",
-				ErrForeign, i+1, m.Repository, l.repository)
-		case m.Bucket != i || m.Buckets != len(l.buckets):
-			return fmt.Errorf("%w: store %d of %d was store %d of %d when the repository was made; list the same stores in the same order",
-				ErrForeign, i+1, len(l.buckets), m.Bucket+1, m.Buckets)
+	for _, g := range layers.guards {
+		if err := g.checkMarker(ctx); err != nil {
+			return nil, err
 		}
 	}
-	return l.CheckGeneration(ctx)
+	return layers, nil
+}
+
+// markUnused writes the marker of a bucket that has never had one. A missing
+// marker does not prove that, and the race for it needs create-only writes.
+func markUnused(ctx context.Context, bucket Bucket, m marker) error {
+	users, err := repositoriesIn(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	if len(users) > 0 {
+		return fmt.Errorf("store %d has objects of repository %s, but no %s; %s", m.Bucket+1, users[0], markerKey, restoreAdvice)
+	}
+	if err := newProbe(bucket).run(ctx); err != nil {
+		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
+	}
+	return createMarker(ctx, bucket, m)
+}
+
+// createMarker succeeds if somebody else has been quicker.
+func createMarker(ctx context.Context, bucket Bucket, m marker) error {
+	text, _ := json.Marshal(m)
+	err := bucket.Create(ctx, markerKey, text)
+	if errors.Is(err, ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// checkMarker returns ErrForeign if the marker is another repository's, or has
+// another place among the buckets, and ErrMissing if there is none.
+func (g *guard) checkMarker(ctx context.Context) error {
+	l := g.layers
+	switch m, err := readMarker(ctx, g.Bucket); {
+	case err != nil:
+		return err
+	case m.Repository != l.repository:
+		return fmt.Errorf("%w: %s belongs to another repository, %s, and this node's directory to %s; use a bucket and a directory that belong together",
+			ErrForeign, g.name(), m.Repository, l.repository)
+	case m.Bucket != g.index || m.Buckets != len(l.buckets):
+		return fmt.Errorf("%w: %s of %d was store %d of %d when the repository was made; list the same stores in the same order",
+			ErrForeign, g.name(), len(l.buckets), m.Bucket+1, m.Buckets)
+	}
+	return nil
+}
+
+// checkTraces is for a bucket with no marker. It returns ErrForeign if the bucket
+// has nothing else of this repository either.
+func (g *guard) checkTraces(ctx context.Context) error {
+	users, err := repositoriesIn(ctx, g.Bucket)
+	if err != nil || slices.Contains(users, g.layers.repository) {
+		return err
+	}
+	return fmt.Errorf("%w: this node's directory belongs to repository %s, and %s has no %s, nor anything else of it; use that repository's bucket, or an empty directory",
+		ErrForeign, g.layers.repository, g.name(), markerKey)
 }
 
 func readMarker(ctx context.Context, bucket Bucket) (m marker, err error) {
-	body, err := bucket.Open(ctx, markerKey)
+	text, _, err := bucket.Read(ctx, markerKey)
 	if err != nil {
 		return m, err
 	}
-	defer body.Close()
-	return m, json.NewDecoder(io.LimitReader(body, 1<<20)).Decode(&m)
+	return m, json.Unmarshal(text, &m)
+}
+
+// ownedKey matches a key that names its repository.
+var ownedKey = regexp.MustCompile(`^(?:tidemark|layers)/([a-z2-7]{12})(?:\.[0-9]+)?/(?:[0-9]+/./|owners/|serials/|founded/|holders/|backups/|restores/)`)
+
+// repositoriesIn returns the repositories that have objects in a bucket. It looks
+// only at the first page of each listing.
+func repositoriesIn(ctx context.Context, bucket Bucket) ([]ids.Repository, error) {
+	var found []ids.Repository
+	for _, prefix := range []string{ownPrefix, layersPrefix} {
+		objects, _, err := bucket.List(ctx, prefix, "")
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range objects {
+			match := ownedKey.FindStringSubmatch(o.Key)
+			if match != nil && !slices.Contains(found, ids.Repository(match[1])) {
+				found = append(found, ids.Repository(match[1]))
+			}
+		}
+	}
+	return found, nil
+}
+
+const restoreAdvice = "remove any lifecycle rule that expires objects, and run tidemark doctor --restore-marker"
+
+// RestoreMarkers writes the markers that are missing, and returns how many were.
+// The other objects in the buckets must show that they are one repository's.
+func RestoreMarkers(ctx context.Context, buckets []Bucket, founders []string) (restored int, err error) {
+	m := marker{Founders: slices.Sorted(slices.Values(founders)), Buckets: len(buckets)}
+	var unmarked []int
+	for i, bucket := range buckets {
+		present, err := readMarker(ctx, bucket)
+		if errors.Is(err, ErrMissing) {
+			unmarked = append(unmarked, i)
+			present, err = inferMarker(ctx, bucket, i, len(buckets))
+		} else if err == nil {
+			m.Founders = present.Founders
+		}
+		if err != nil {
+			return 0, fmt.Errorf("store %d: %w", i+1, err)
+		}
+		m.Repository = cmp.Or(m.Repository, present.Repository)
+		if present.Repository != m.Repository || present.Bucket != i || present.Buckets != len(buckets) {
+			return 0, fmt.Errorf("%w: store %d is not store %d of %d in repository %s; use the stores that the nodes have, in the same order",
+				ErrForeign, i+1, i+1, len(buckets), m.Repository)
+		}
+	}
+	for _, i := range unmarked {
+		m.Bucket = i
+		if err := createMarker(ctx, buckets[i], m); err != nil {
+			return restored, err
+		}
+		restored++
+	}
+	return restored, nil
+}
+
+// inferMarker says whose a bucket is, and checks that its layers belong at this place among the buckets.
+func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, error) {
+	users, err := repositoriesIn(ctx, bucket)
+	if err != nil {
+		return marker{}, err
+	}
+	if len(users) != 1 {
+		return marker{}, fmt.Errorf("%w: it has objects of %d repositories, so whose it is cannot be told", ErrForeign, len(users))
+	}
+	objects, _, err := bucket.List(ctx, layersPrefix+string(users[0])+"/", "")
+	if err != nil {
+		return marker{}, err
+	}
+	for _, o := range objects {
+		id, ours := users[0].ParseKey(o.Key)
+		if ours && id.Bucket(count) != index {
+			return marker{}, fmt.Errorf("%w: it has layer %s, which belongs in store %d; use the stores that the nodes have, in the same order",
+				ErrForeign, id, id.Bucket(count)+1)
+		}
+	}
+	return marker{Repository: users[0], Bucket: index, Buckets: count}, nil
 }
 
 func (l *Layers) foundedKey(shard ids.Shard) string {

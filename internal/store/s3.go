@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tidemark/tidemark/internal/config"
 )
@@ -35,12 +35,15 @@ var errUnmentioned = errors.New("the store's reply does not mention the key")
 
 type s3 struct {
 	core      *minio.Core
-	transport *http.Transport
+	transport *datedTransport
 	signer    func() (*presigner, error)
 	bucket    string
+	prefix    string // of every key; it is empty, or ends with a slash
+	region    string
 	where     string // for errors
 
-	etagForm atomic.Int32 // the form of If-Match that the store has accepted
+	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
+	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
 }
 
 // NewS3 returns a bucket of an S3-compatible store. It does not use the network.
@@ -49,21 +52,28 @@ func NewS3(c config.Store) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
-	region := cmp.Or(c.Region, "us-east-1") // without one, the client asks the store
-	transport := &http.Transport{
+	if s3utils.IsGoogleEndpoint(*u) {
+		return nil, fmt.Errorf("store %s: %w", c.URL, errGoogle)
+	}
+	region, err := regionOf(c, u)
+	if err != nil {
+		return nil, fmt.Errorf("store %s: %w", c.URL, err)
+	}
+	transport := &datedTransport{Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 10 * time.Second,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-	}
+	}}
 	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
-		Secure:     u.Scheme == "https",
-		Region:     region,
-		MaxRetries: 1, // this counts the first attempt
-		Transport:  transport,
+		Creds:        credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+		Secure:       u.Scheme == "https",
+		Region:       region,
+		MaxRetries:   1, // this counts the first attempt
+		Transport:    transport,
+		BucketLookup: lookups[c.Addressing],
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", c.URL, err)
@@ -79,7 +89,10 @@ func NewS3(c config.Store) (Bucket, error) {
 			accessKey: c.AccessKey, secret: c.SecretKey, region: region,
 		}, nil
 	})
-	return &s3{core: core, transport: transport, signer: signer, bucket: c.Bucket, where: c.URL + "/" + c.Bucket}, nil
+	return &s3{
+		core: core, transport: transport, signer: signer,
+		bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket,
+	}, nil
 }
 
 // OpenAll is NewS3 for each of a repository's stores.
@@ -98,7 +111,7 @@ func (s *s3) failed(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %s/%s: %w", verb, s.where, key, err)
+	return fmt.Errorf("%s %s/%s%s: %w", verb, s.where, s.prefix, key, s.classify(err))
 }
 
 func code(err error) string { return minio.ToErrorResponse(err).Code }
@@ -110,15 +123,17 @@ func (s *s3) Create(ctx context.Context, key string, data []byte) error {
 		UserMetadata:         map[string]string{checksumHeader: base64.StdEncoding.EncodeToString(sum[:])},
 	}
 	options.SetMatchETagExcept("*")
-	_, err := s.core.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
+	info, err := s.core.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
 	if code(err) == minio.PreconditionFailed {
 		err = ErrExists
+	} else if err == nil {
+		err = versioned(info.VersionID)
 	}
 	return s.failed("create", key, err)
 }
 
 func (s *s3) Open(ctx context.Context, key string) (io.ReadCloser, error) {
-	body, _, _, err := s.core.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	body, _, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, minio.GetObjectOptions{})
 	if code(err) == minio.NoSuchKey {
 		err = s.confirmMissing(ctx)
 	}
@@ -131,7 +146,7 @@ func (s *s3) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadClo
 	if offset > 0 {
 		options.Set("Range", "bytes="+from)
 	}
-	body, _, header, err := s.core.GetObject(ctx, s.bucket, key, options)
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, options)
 	if code(err) == minio.NoSuchKey {
 		err = s.confirmMissing(ctx)
 	}
@@ -234,7 +249,7 @@ func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]by
 func (s *s3) Delete(ctx context.Context, keys []string) []error {
 	objects := make(chan minio.ObjectInfo, len(keys))
 	for _, key := range keys {
-		objects <- minio.ObjectInfo{Key: key}
+		objects <- minio.ObjectInfo{Key: s.prefix + key}
 	}
 	close(objects)
 
@@ -244,13 +259,16 @@ func (s *s3) Delete(ctx context.Context, keys []string) []error {
 		if e := minio.ToErrorResponse(result.Err); e.Code == minio.NoSuchKey && e.StatusCode == 0 {
 			result.Err = nil
 		}
+		if result.Err == nil {
+			result.Err = s.deleted(result)
+		}
 		if said[result.ObjectName] == nil {
 			said[result.ObjectName] = result.Err
 		}
 	}
 	errs := make([]error, len(keys))
 	for i, key := range keys {
-		err, mentioned := said[key]
+		err, mentioned := said[s.prefix+key]
 		if !mentioned {
 			err = errors.Join(errUnmentioned, said[""]) // an unreadable reply is filed under no key
 		}
@@ -261,12 +279,15 @@ func (s *s3) Delete(ctx context.Context, keys []string) []error {
 
 func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
 	noOwners := false
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: pageSize, FetchOwner: &noOwners}
+	if after != "" {
+		after = s.prefix + after
+	}
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, Recursive: true, MaxKeys: pageSize, FetchOwner: &noOwners}
 	for info := range s.core.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, false, s.failed("list", prefix, info.Err)
 		}
-		if objects = append(objects, Object{Key: info.Key, Size: info.Size, Written: info.LastModified.UnixMilli()}); len(objects) == pageSize {
+		if objects = append(objects, Object{Key: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size, Written: info.LastModified.UnixMilli()}); len(objects) == pageSize {
 			return objects, true, nil
 		}
 	}
@@ -297,5 +318,5 @@ func (s *s3) presign(method, key string, query url.Values, headers map[string]st
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)
 	}
-	return Transfer{URL: signer.url(method, key, query, headers, valid), Headers: headers}, nil
+	return Transfer{URL: signer.url(method, s.prefix+key, query, headers, valid), Headers: headers}, nil
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -194,10 +195,16 @@ func (c *checker) addRead(e *history.Event) {
 	}
 }
 
+// scratchKey matches the objects that nodes write only to delete them again.
+var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}|ballast/([0-9]{2}|whole|trial))$`)
+
 // addDelete takes a DELETE. Only a condemned layer may be named in one, so it
 // counts even if the store never carried it out.
 func (c *checker) addDelete(e *history.Event) {
 	for _, key := range e.Keys {
+		if scratchKey.MatchString(key) {
+			continue
+		}
 		if !c.isLayerKey(key) {
 			c.fail(OwnKeysOnly, "%s is not a layer of this repository, but its DELETE was sent at %s", id(key), e.Start)
 			continue
@@ -207,6 +214,9 @@ func (c *checker) addDelete(e *history.Event) {
 		l.sawGone(span{e.Start, e.Start, e.Op, "sent to the store"})
 	}
 	for _, key := range e.Confirmed {
+		if scratchKey.MatchString(key) {
+			continue
+		}
 		l := c.layer(path.Base(key))
 		l.deleted = min(l.deleted, e.End)
 	}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The ballast is a few objects of zeros, which exist to be deleted when the
+// bucket is full. journal/full-bucket.md has the reasons for this design.
+const (
+	ballastPrefix = ownPrefix + "ballast/"
+	ballastPieces = 16
+	// wholeKey is deleted with the first piece, and written after the last. A
+	// node that misses it finds out for itself whether the bucket is full.
+	wholeKey = ballastPrefix + "whole"
+	// trialKey is written and deleted to learn whether there is room.
+	trialKey = ballastPrefix + "trial"
+	// maxTrial bounds the size of that object.
+	maxTrial = 64 << 20
+
+	// secondPieceAfter is how long a bucket has been full before the second piece
+	// may go. The time doubles for each piece, so that the last one outlives
+	// every upload URL that could take its room.
+	secondPieceAfter = 250 * time.Millisecond
+	// overdueAfter is how long an upload takes before the quota is suspected.
+	overdueAfter = 5 * time.Second
+)
+
+// A ballast is one node's view of a bucket's ballast. Nodes need not agree on
+// anything: all delete the same pieces in the same order, and a second deletion
+// of a piece costs nothing.
+type ballast struct {
+	bucket Bucket
+	// full begins when the store refuses a write for lack of room, and lasts
+	// until the ballast is whole again.
+	full fault
+
+	mu sync.Mutex
+	// awaited is the size of the largest upload that was allowed and has not been seen to arrive.
+	awaited      int64
+	awaitedSince time.Time
+}
+
+func pieceKey(piece int) string { return fmt.Sprintf("%s%02d", ballastPrefix, piece) }
+
+func pieceDelay(piece int) time.Duration {
+	if piece == 0 {
+		return 0
+	}
+	return secondPieceAfter << (piece - 1)
+}
+
+// notice learns from the outcome of a write that the bucket is full.
+func (b *ballast) notice(err error) error {
+	if errors.Is(err, ErrFull) {
+		b.full.set(err)
+	}
+	return err
+}
+
+// withRoom makes a small write. While the store refuses it for lack of room, it
+// deletes a piece and tries again, as far as pieceDelay allows.
+func (b *ballast) withRoom(ctx context.Context, write func() error) error {
+	err := b.notice(write())
+	for piece := 0; piece < ballastPieces && errors.Is(err, ErrFull); piece++ {
+		if b.full.after(pieceDelay(piece)) == nil {
+			break
+		}
+		// The write shows whether this has worked.
+		b.bucket.Delete(ctx, []string{wholeKey, trialKey, pieceKey(piece)})
+		err = b.notice(write())
+	}
+	return err
+}
+
+// isWhole is the cheap question that a node asks all the time.
+func (b *ballast) isWhole(ctx context.Context) (bool, error) {
+	_, _, err := b.bucket.Read(ctx, wholeKey)
+	if errors.Is(err, ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// refill writes the missing pieces of a ballast of this size. It declares the
+// ballast whole only if there is room beside it, so that a bucket at its quota
+// does not open and close for uploads all the time.
+func (b *ballast) refill(ctx context.Context, size int64) error {
+	listed, _, err := b.bucket.List(ctx, ballastPrefix, "")
+	if err != nil {
+		return err
+	}
+	wasFull := b.full.err() != nil
+	if wasFull {
+		if err := b.tryRoom(ctx, size); err != nil {
+			return err
+		}
+	}
+	// If the room runs out, it must have gone to the pieces that are deleted first.
+	for piece := range ballastPieces {
+		if !hasKey(listed, pieceKey(piece)) {
+			if err := b.create(ctx, pieceKey(piece), size/ballastPieces); err != nil {
+				return err
+			}
+		}
+	}
+	if !wasFull && hasKey(listed, wholeKey) {
+		return nil
+	}
+	if err := b.tryRoom(ctx, size); err != nil {
+		return err
+	}
+	if err := b.create(ctx, wholeKey, 1); err != nil {
+		return err
+	}
+	b.full.set(nil)
+	return nil
+}
+
+func hasKey(objects []Object, key string) bool {
+	return slices.ContainsFunc(objects, func(o Object) bool { return o.Key == key })
+}
+
+// create succeeds if another node has been quicker.
+func (b *ballast) create(ctx context.Context, key string, size int64) error {
+	err := b.notice(b.bucket.Create(ctx, key, make([]byte, size)))
+	if errors.Is(err, ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// tryRoom returns nil if the bucket takes an object of this size. If it is full,
+// the other nodes are told.
+func (b *ballast) tryRoom(ctx context.Context, size int64) error {
+	err := b.notice(b.bucket.Create(ctx, trialKey, make([]byte, min(size, maxTrial))))
+	keys := []string{trialKey}
+	if errors.Is(err, ErrFull) {
+		keys = append(keys, wholeKey)
+	}
+	b.bucket.Delete(ctx, keys) // or else the next trial does
+	return err
+}
+
+// expect notes that an upload was allowed. Only its host hears if the store
+// refuses it, while a node's own small writes may still fit.
+func (b *ballast) expect(size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.awaited == 0 {
+		b.awaitedSince = time.Now()
+	}
+	b.awaited = max(b.awaited, size)
+}
+
+func (b *ballast) arrived(size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if size >= b.awaited {
+		b.awaited = 0
+	}
+}
+
+// takeOverdue returns the size of an upload that may have been refused, or 0.
+func (b *ballast) takeOverdue() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.awaitedSince) < overdueAfter {
+		return 0
+	}
+	size := b.awaited
+	b.awaited = 0
+	return size
+}

@@ -1,0 +1,236 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+)
+
+// errUnchecked is a guard's state until its first check has an outcome.
+var errUnchecked = errors.New("its marker and its conditional writes have not been checked yet")
+
+// A guard stands between Layers and one of its buckets, so that no caller can
+// forget what the node knows about that bucket. Its refusals decide nothing, and
+// the call can be repeated.
+//
+//   - Until all the buckets have been checked, it allows only download URLs and
+//     reads of Tidemark's own objects. The wrong bucket would confirm every
+//     deletion, and keep uploads where no other node looks for them.
+//   - While the bucket is unfit, it refuses deletions and every write that relies
+//     on its condition.
+//   - While the bucket is full, it refuses uploads and backups, and deletes
+//     ballast to make room for the small writes without which nothing is deleted.
+type guard struct {
+	Bucket
+	layers *Layers
+	index  int
+
+	unchecked fault // why the bucket is not known to be the right one, and fit
+	unfit     fault // an ErrUnfit
+	silent    fault // why the last poll got no answer
+	unmarked  fault // the last poll found no marker
+	ballast   ballast
+}
+
+// A fault is an error that lasts, and when it began. It is safe for concurrent use.
+type fault struct {
+	mu    sync.Mutex
+	cause error
+	began time.Time
+}
+
+// set records the present cause. Nil ends the fault.
+func (f *fault) set(cause error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cause == nil {
+		f.began = time.Now()
+	}
+	f.cause = cause
+}
+
+func (f *fault) err() error { return f.after(0) }
+
+// after returns the cause if the fault has lasted for so long.
+func (f *fault) after(d time.Duration) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cause == nil || time.Since(f.began) < d {
+		return nil
+	}
+	return f.cause
+}
+
+// guard gives Layers its buckets, each behind a guard.
+func (l *Layers) guard(buckets []Bucket) {
+	for i, bucket := range buckets {
+		g := &guard{Bucket: bucket, layers: l, index: i}
+		g.ballast.bucket = bucket
+		g.unchecked.set(errUnchecked)
+		l.buckets = append(l.buckets, g)
+		l.guards = append(l.guards, g)
+	}
+}
+
+func (g *guard) name() string { return fmt.Sprint("store ", g.index+1) }
+
+// refuse keeps only the text of a cause, which may wrap an error that would
+// decide something, such as ErrMissing.
+func (g *guard) refuse(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%s cannot be used: %v", g.name(), cause)
+}
+
+// checked returns nil once every bucket has passed its check.
+func (l *Layers) checked() error {
+	for _, g := range l.guards {
+		if err := g.refuse(g.unchecked.err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayRead lets Tidemark's own objects be read at any time, because their keys
+// name the repository, or their contents do.
+func (g *guard) mayRead(key string) error {
+	if strings.HasPrefix(key, ownPrefix) {
+		return nil
+	}
+	return g.layers.checked()
+}
+
+func (g *guard) mayUpload() error {
+	if err := g.layers.checked(); err != nil {
+		return err
+	}
+	if g.ballast.full.err() != nil {
+		return fmt.Errorf("%s takes no uploads: %w; delete snapshots, or raise its quota", g.name(), ErrFull)
+	}
+	return nil
+}
+
+// mayRely says whether the bucket's answer to a condition or a deletion can be trusted.
+func (g *guard) mayRely() error {
+	if err := g.layers.checked(); err != nil {
+		return err
+	}
+	return g.refuse(g.unfit.err())
+}
+
+// notice learns from any reply that the bucket has become unfit.
+func (g *guard) notice(err error) error {
+	if errors.Is(err, ErrUnfit) {
+		g.unfit.set(err)
+	}
+	return err
+}
+
+func (g *guard) Create(ctx context.Context, key string, data []byte) error {
+	create := func() error { return g.notice(g.Bucket.Create(ctx, key, data)) }
+	// It does no harm if a backup or a revocation is written twice, so they go
+	// on in a bucket that is unfit.
+	switch {
+	case strings.HasPrefix(key, g.layers.ownKey(BackupPrefix)):
+		if err := g.mayUpload(); err != nil {
+			return err
+		}
+		return ignoreVersioning(g.ballast.notice(create()))
+	case strings.HasPrefix(key, revokedPrefix):
+		if err := g.layers.checked(); err != nil {
+			return err
+		}
+		return ignoreVersioning(g.ballast.withRoom(ctx, create))
+	}
+	if err := g.mayRely(); err != nil {
+		return err
+	}
+	return g.ballast.withRoom(ctx, create)
+}
+
+// ignoreVersioning accepts a write that the bucket stored as a new version.
+func ignoreVersioning(err error) error {
+	if errors.Is(err, ErrVersioned) {
+		return nil
+	}
+	return err
+}
+
+func (g *guard) Replace(ctx context.Context, key string, data []byte, version string) error {
+	if err := g.mayRely(); err != nil {
+		return err
+	}
+	return g.ballast.withRoom(ctx, func() error { return g.notice(g.Bucket.Replace(ctx, key, data, version)) })
+}
+
+func (g *guard) Delete(ctx context.Context, keys []string) []error {
+	if err := g.mayRely(); err != nil {
+		errs := make([]error, len(keys))
+		for i := range errs {
+			errs[i] = err
+		}
+		return errs
+	}
+	errs := g.Bucket.Delete(ctx, keys)
+	for _, err := range errs {
+		_ = g.notice(err)
+	}
+	return errs
+}
+
+func (g *guard) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
+	if err := g.mayUpload(); err != nil {
+		return Transfer{}, err
+	}
+	g.ballast.expect(size)
+	return g.Bucket.PresignPut(key, size, sum, valid)
+}
+
+func (g *guard) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
+	if err := g.mayRead(key); err != nil {
+		return err
+	}
+	err := g.Bucket.Verify(ctx, key, size, sum)
+	if err == nil {
+		g.ballast.arrived(size)
+	}
+	return err
+}
+
+func (g *guard) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	if err := g.mayRead(key); err != nil {
+		return nil, "", err
+	}
+	return g.Bucket.OpenFrom(ctx, key, offset)
+}
+
+func (g *guard) Head(ctx context.Context, key string) (Head, error) {
+	if err := g.mayRead(key); err != nil {
+		return Head{}, err
+	}
+	head, err := g.Bucket.Head(ctx, key)
+	if err == nil {
+		g.ballast.arrived(head.Size)
+	}
+	return head, err
+}
+
+func (g *guard) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	if err := g.mayRead(key); err != nil {
+		return nil, err
+	}
+	return g.Bucket.Open(ctx, key)
+}
+
+func (g *guard) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+	if err := g.mayRead(prefix); err != nil {
+		return nil, false, err
+	}
+	return g.Bucket.List(ctx, prefix, after)
+}

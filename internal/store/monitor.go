@@ -1,0 +1,297 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/health"
+)
+
+const (
+	// pollEvery is how often a node reads a bucket's marker and asks about its
+	// ballast. After a failure it asks again sooner.
+	pollEvery  = 2 * time.Second
+	retryEvery = 250 * time.Millisecond
+	// probeEvery is how often it does what takes writes and listings, which cost more.
+	probeEvery = time.Minute
+
+	pollTimeout    = 4 * time.Second
+	probeTimeout   = 20 * time.Second
+	ballastTimeout = 5 * time.Minute
+
+	// patience is how long a fault lasts before it counts. It covers several
+	// polls, so that one lost reply or one false 404 has no effect.
+	patience = 5 * time.Second
+
+	// Stores refuse a signature whose time is off by 15 minutes.
+	clockWarning = 2 * time.Minute
+	clockLimit   = 14 * time.Minute
+)
+
+// Check checks the markers and probes the buckets, once. Until it has succeeded,
+// or Monitor has done the same, Layers refuses all but download URLs and reads of
+// Tidemark's own objects.
+func (l *Layers) Check(ctx context.Context) error {
+	for _, g := range l.guards {
+		if err := g.check(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *guard) check(ctx context.Context) error {
+	err := g.checkMarker(ctx)
+	if err == nil && g.index == 0 {
+		err = g.layers.CheckGeneration(ctx)
+	}
+	if err == nil {
+		err = g.probe(ctx)
+	}
+	g.unchecked.set(err)
+	return err
+}
+
+// probe leaves the last verdict standing if it cannot run.
+func (g *guard) probe(ctx context.Context) error {
+	p := newProbe(g.Bucket)
+	p.write = g.ballast.withRoom
+	err := p.run(ctx)
+	if err == nil || errors.Is(err, ErrUnfit) {
+		g.unfit.set(err)
+	}
+	return err
+}
+
+// Unusable returns an error once this node has for some seconds been unable to
+// use a bucket, for a reason that another node may not have: the bucket does not
+// answer or has not passed its check, or the node's clock is so wrong that its
+// URLs would be refused. It does not use the network, and needs Monitor to run.
+func (l *Layers) Unusable() error {
+	for _, g := range l.guards {
+		cause := cmp.Or(g.wrongClock(clockLimit), g.silent.after(patience), g.unchecked.after(patience))
+		if cause != nil {
+			return g.refuse(cause)
+		}
+	}
+	return nil
+}
+
+func (g *guard) wrongClock(limit time.Duration) error {
+	ahead := g.ClockOffset().Round(time.Second)
+	switch {
+	case ahead > limit:
+		return fmt.Errorf("this node's clock is %v ahead of the store's", ahead)
+	case ahead < -limit:
+		return fmt.Errorf("this node's clock is %v behind the store's", -ahead)
+	}
+	return nil
+}
+
+// MonitorOptions are what Monitor needs from its node.
+type MonitorOptions struct {
+	Health      *health.Registry
+	Log         *slog.Logger
+	BallastSize int64 // in bytes, for each bucket
+}
+
+// Monitor checks the buckets, and then keeps looking at them and keeps their
+// ballast, until ctx ends. It returns early only with ErrForeign, if the first
+// check shows that the node was started with the wrong bucket.
+func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, g := range l.guards {
+		m := &monitor{guard: g, MonitorOptions: o, reported: map[string]bool{}}
+		group.Go(func() error { return m.keepPolling(ctx) })
+		group.Go(func() error {
+			m.keepBallast(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// A monitor looks after one bucket.
+type monitor struct {
+	*guard
+	MonitorOptions
+	probed   time.Time       // zero until the bucket has passed its first check
+	reported map[string]bool // the kinds of problem that Health has
+}
+
+func (m *monitor) keepPolling(ctx context.Context) error {
+	for {
+		err := m.poll(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, ErrForeign) && m.probed.IsZero() {
+			return err
+		}
+		m.report()
+		rest := pollEvery
+		lasting := cmp.Or(m.unfit.err(), m.unmarked.after(patience))
+		if cmp.Or(m.silent.err(), m.unmarked.err(), m.unchecked.err()) != nil && lasting == nil {
+			rest = retryEvery
+		}
+		if !clock.Sleep(ctx, rest) {
+			return nil
+		}
+	}
+}
+
+func (m *monitor) poll(ctx context.Context) error {
+	if err := m.pollMarker(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	switch {
+	case m.unchecked.err() != nil:
+		if err := m.check(ctx); err != nil {
+			return err
+		}
+		m.probed = time.Now()
+	case m.unfit.err() != nil:
+		return m.probe(ctx)
+	case time.Since(m.probed) > probeEvery && m.ballast.full.err() == nil:
+		m.probed = time.Now()
+		removeOldProbes(ctx, m.Bucket)
+		return m.probe(ctx)
+	}
+	return nil
+}
+
+func (m *monitor) pollMarker(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	err := m.checkMarker(ctx)
+	missing := errors.Is(err, ErrMissing)
+	foreign := errors.Is(err, ErrForeign)
+	if foreign || err != nil && m.unchecked.err() != nil {
+		m.unchecked.set(err)
+	}
+	if err != nil && !missing && !foreign {
+		m.silent.set(err)
+		return err
+	}
+	m.silent.set(nil)
+	if !missing {
+		m.unmarked.set(nil)
+		return err
+	}
+	m.unmarked.set(err)
+	if m.probed.IsZero() && m.unmarked.after(patience) != nil {
+		return cmp.Or(m.checkTraces(ctx), err)
+	}
+	return err
+}
+
+func (m *monitor) keepBallast(ctx context.Context) {
+	var refilled, tried time.Time
+	for m.mayRely() != nil {
+		if !clock.Sleep(ctx, retryEvery) {
+			return
+		}
+	}
+	for rest := time.Duration(0); clock.Sleep(ctx, rest); rest = pollEvery {
+		if m.mayRely() != nil {
+			continue
+		}
+		step, cancel := context.WithTimeout(ctx, ballastTimeout)
+		if time.Since(tried) > probeEvery && m.suspectQuota(step) {
+			tried = time.Now()
+		}
+		if m.tendBallast(step, time.Since(refilled) > probeEvery) {
+			refilled = time.Now()
+		}
+		cancel()
+	}
+}
+
+// suspectQuota tries for itself an upload that has not arrived, and reports whether there was one.
+func (m *monitor) suspectQuota(ctx context.Context) bool {
+	size := m.ballast.takeOverdue()
+	if size == 0 {
+		return false
+	}
+	// No more than refill asks for, or the bucket would be full and not full by turns.
+	_ = m.notice(m.ballast.tryRoom(ctx, min(size, m.BallastSize)))
+	return true
+}
+
+// tendBallast refills the ballast if it is not whole, or if it is time to count
+// its pieces. It reports whether it has done so.
+func (m *monitor) tendBallast(ctx context.Context, count bool) bool {
+	ask, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	whole, err := m.ballast.isWhole(ask)
+	if err != nil {
+		return false
+	}
+	if whole && !count && m.ballast.full.err() == nil {
+		return false
+	}
+	err = m.notice(m.ballast.refill(ctx, m.BallastSize))
+	if err != nil {
+		m.Log.Debug("the ballast is not whole", "store", m.index+1, "error", err)
+	}
+	return err == nil
+}
+
+// report brings the node's list of problems up to date.
+func (m *monitor) report() {
+	unfit := m.unfit.err()
+	var versioned, foreign, unprobed error
+	if errors.Is(unfit, ErrVersioned) {
+		versioned = unfit
+		unfit = nil
+	}
+	silent := m.silent.after(patience)
+	if err := m.unchecked.err(); errors.Is(err, ErrForeign) {
+		foreign = err
+	} else if cmp.Or(m.silent.err(), m.unmarked.err(), m.unfit.err()) == nil {
+		unprobed = m.unchecked.after(patience)
+	}
+	m.problem("store_unreachable", silent,
+		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
+	m.problem("store_clock_skew", m.wrongClock(clockWarning),
+		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests and the URLs that it signs.")
+	m.problem("bucket_unchecked", unprobed,
+		"This node writes and deletes nothing until it can probe the bucket. Run tidemark doctor with its config.")
+	m.problem("bucket_foreign", foreign,
+		"This node has stopped writing and deleting. Find out why its store's URL now leads to another bucket, or who replaced the marker.")
+	m.problem("bucket_marker_missing", m.unmarked.after(patience),
+		"Look for a lifecycle rule that expires objects, and remove it before it takes layers. Then run tidemark doctor --restore-marker, and tidemark fsck.")
+	m.problem("bucket_versioned", versioned,
+		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/stores.md).")
+	m.problem("bucket_ignores_conditions", unfit,
+		"Nothing is deleted meanwhile, and uploads will stop. Undo the change to the store, or to a proxy before it (docs/stores.md).")
+	m.problem("bucket_full", m.ballast.full.err(),
+		"Uploads and backups are refused until there is room for twice ballast_mib. Delete snapshots, or raise the quota; if deletion stands still too, raise it.")
+}
+
+// problem reports one kind of problem if it has a cause, and withdraws it if not.
+func (m *monitor) problem(kind string, cause error, advice string) {
+	key := m.name() + " " + kind
+	if cause == nil {
+		if m.reported[kind] {
+			m.Log.Info("a problem with a bucket is over", "store", m.index+1, "kind", kind)
+		}
+		delete(m.reported, kind)
+		m.Health.Clear(key)
+		return
+	}
+	if !m.reported[kind] {
+		m.Log.Warn("a bucket has a problem", "store", m.index+1, "kind", kind, "error", cause)
+	}
+	m.reported[kind] = true
+	m.Health.Set(key, health.Problem{Kind: kind, What: fmt.Sprintf("%s: %v", m.name(), cause), Advice: advice})
+}

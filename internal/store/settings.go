@@ -1,0 +1,164 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+// This file has what differs from one store or bucket to the next.
+
+// regionOf returns the region to sign for. Without one, the client would ask the store.
+func regionOf(c config.Store, endpoint *url.URL) (string, error) {
+	named := s3utils.GetRegionFromURL(*endpoint)
+	if named != "" && c.Region != "" && named != c.Region {
+		// The client would silently send everything to the other region's host.
+		return "", fmt.Errorf("%w: the url is in %s, and region says %s; make them agree", ErrRegion, named, c.Region)
+	}
+	return cmp.Or(c.Region, named, "us-east-1"), nil
+}
+
+var lookups = map[string]minio.BucketLookupType{
+	"":                             minio.BucketLookupAuto,
+	config.AddressingPath:          minio.BucketLookupPath,
+	config.AddressingVirtualHosted: minio.BucketLookupDNS,
+}
+
+// errGoogle is from Google's documents. Tidemark was never run there.
+var errGoogle = fmt.Errorf("%w: Google Cloud Storage wants x-goog-if-generation-match in place of If-Match and If-None-Match, which Tidemark does not send", ErrUnfit)
+
+// classify marks the refusals that callers act on.
+func (s *s3) classify(err error) error {
+	reply := minio.ToErrorResponse(err)
+	switch {
+	case reply.Code == "QuotaExceeded", reply.Code == "XMinioAdminBucketQuotaExceeded", reply.StatusCode == http.StatusInsufficientStorage:
+		return fmt.Errorf("%w (%s)", ErrFull, reply.Code)
+	case reply.Region != "" && reply.Region != s.region:
+		return fmt.Errorf("%w: the bucket is in %s, not in %s; set region and url in [[store]]", ErrRegion, reply.Region, s.region)
+	case reply.Code == "PermanentRedirect", reply.Code == "AuthorizationHeaderMalformed" && strings.Contains(reply.Message, "region"):
+		return fmt.Errorf("%w: %v; set region and url in [[store]]", ErrRegion, err)
+	}
+	return err
+}
+
+// A datedTransport compares the Date of each reply with the system's clock.
+type datedTransport struct {
+	*http.Transport
+	offset atomic.Int64
+}
+
+func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := t.Transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
+		t.offset.Store(int64(time.Since(date)))
+	}
+	return resp, nil
+}
+
+func (s *s3) ClockOffset() time.Duration { return time.Duration(s.transport.offset.Load()) }
+
+// CheckVersioning accepts suspended versioning beside a rule that removes the old
+// versions, because a bucket that was once versioned can never go back.
+func (s *s3) CheckVersioning(ctx context.Context) error {
+	versioning, err := s.core.GetBucketVersioning(ctx, s.bucket)
+	if err != nil {
+		return s.failed("ask about versioning of", "", err)
+	}
+	tolerated := false
+	if versioning.Suspended() {
+		rules, err := s.rules(ctx)
+		if err != nil {
+			return fmt.Errorf("%w; it is suspended, but the lifecycle rules cannot be read: %v", ErrVersioned, err)
+		}
+		tolerated = slices.ContainsFunc(rules, s.expiresOldVersions)
+	}
+	s.suspended.Store(tolerated)
+	switch {
+	case versioning.Enabled():
+		return ErrVersioned
+	case versioning.Suspended() && !tolerated:
+		return fmt.Errorf("%w; it is suspended, but no lifecycle rule expires the noncurrent versions", ErrVersioned)
+	}
+	return nil
+}
+
+// versioned returns ErrVersioned if the reply to a write names a version. A
+// bucket whose versioning is suspended calls every new version "null".
+func versioned(version string) error {
+	if version == "" || version == "null" {
+		return nil
+	}
+	return ErrVersioned
+}
+
+// deleted returns nil if an entry in the reply to a deletion means that the bytes are going.
+func (s *s3) deleted(result minio.RemoveObjectResult) error {
+	if result.DeleteMarker && !s.suspended.Load() {
+		return ErrVersioned
+	}
+	return versioned(result.DeleteMarkerVersionID)
+}
+
+// rules returns the lifecycle rules that are in force.
+func (s *s3) rules(ctx context.Context) ([]lifecycle.Rule, error) {
+	all, err := s.core.GetBucketLifecycle(ctx, s.bucket)
+	if code(err) == "NoSuchLifecycleConfiguration" || minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return nil, nil
+	} else if err != nil {
+		return nil, s.failed("read the lifecycle rules of", "", err)
+	}
+	return slices.DeleteFunc(all.Rules, func(r lifecycle.Rule) bool { return r.Status != "Enabled" }), nil
+}
+
+func rulePrefix(r lifecycle.Rule) string {
+	return cmp.Or(r.Prefix, r.RuleFilter.Prefix, r.RuleFilter.And.Prefix)
+}
+
+// needsTag reports whether a rule spares Tidemark's objects, which have no tags.
+func needsTag(r lifecycle.Rule) bool {
+	return !r.RuleFilter.Tag.IsEmpty() || len(r.RuleFilter.And.Tags) > 0
+}
+
+func (s *s3) expiresOldVersions(r lifecycle.Rule) bool {
+	return r.NoncurrentVersionExpiration.NoncurrentDays > 0 && !needsTag(r) && strings.HasPrefix(s.prefix+layersPrefix, rulePrefix(r))
+}
+
+// checkRules fails if a lifecycle rule would take one of the repository's objects away.
+func (s *s3) checkRules(ctx context.Context) error {
+	rules, err := s.rules(ctx)
+	if err != nil {
+		return adviseIfDenied(err, "allow s3:GetLifecycleConfiguration")
+	}
+	var errs []error
+	for _, r := range rules {
+		overlaps := func(ours string) bool {
+			return strings.HasPrefix(ours, rulePrefix(r)) || strings.HasPrefix(rulePrefix(r), ours)
+		}
+		if needsTag(r) || !overlaps(s.prefix+layersPrefix) && !overlaps(s.prefix+ownPrefix) {
+			continue
+		}
+		if !r.Expiration.IsDaysNull() || !r.Expiration.IsDateNull() {
+			errs = append(errs, fmt.Errorf("rule %q expires objects that snapshots need; remove it", r.ID))
+		}
+		if class := r.Transition.StorageClass; class == "GLACIER" || class == "DEEP_ARCHIVE" {
+			errs = append(errs, fmt.Errorf("rule %q moves objects to %s, where they cannot be read; remove it", r.ID, class))
+		}
+	}
+	return errors.Join(errs...)
+}
