@@ -72,6 +72,9 @@ const (
 	RepositoryServiceFenceHostProcedure = "/tidemark.v1.RepositoryService/FenceHost"
 	// RepositoryServicePinProcedure is the fully-qualified name of the RepositoryService's Pin RPC.
 	RepositoryServicePinProcedure = "/tidemark.v1.RepositoryService/Pin"
+	// RepositoryServiceGetHoldProcedure is the fully-qualified name of the RepositoryService's GetHold
+	// RPC.
+	RepositoryServiceGetHoldProcedure = "/tidemark.v1.RepositoryService/GetHold"
 	// RepositoryServiceReleaseProcedure is the fully-qualified name of the RepositoryService's Release
 	// RPC.
 	RepositoryServiceReleaseProcedure = "/tidemark.v1.RepositoryService/Release"
@@ -119,6 +122,7 @@ type RepositoryServiceClient interface {
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
+	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
@@ -173,6 +177,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServicePinProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("Pin")),
+			connect.WithClientOptions(opts...),
+		),
+		getHold: connect.NewClient[GetHoldRequest, GetHoldResponse](
+			httpClient,
+			baseURL+RepositoryServiceGetHoldProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("GetHold")),
 			connect.WithClientOptions(opts...),
 		),
 		release: connect.NewClient[ReleaseRequest, ReleaseResponse](
@@ -263,6 +273,7 @@ type repositoryServiceClient struct {
 	heartbeat      *connect.Client[HeartbeatRequest, HeartbeatResponse]
 	fenceHost      *connect.Client[FenceHostRequest, FenceHostResponse]
 	pin            *connect.Client[PinRequest, PinResponse]
+	getHold        *connect.Client[GetHoldRequest, GetHoldResponse]
 	release        *connect.Client[ReleaseRequest, ReleaseResponse]
 	listHolds      *connect.Client[ListHoldsRequest, ListHoldsResponse]
 	addLayers      *connect.Client[AddLayersRequest, AddLayersResponse]
@@ -317,6 +328,15 @@ func (c *repositoryServiceClient) FenceHost(ctx context.Context, req *FenceHostR
 // Pin calls tidemark.v1.RepositoryService.Pin.
 func (c *repositoryServiceClient) Pin(ctx context.Context, req *PinRequest) (*PinResponse, error) {
 	response, err := c.pin.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHold calls tidemark.v1.RepositoryService.GetHold.
+func (c *repositoryServiceClient) GetHold(ctx context.Context, req *GetHoldRequest) (*GetHoldResponse, error) {
+	response, err := c.getHold.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -447,6 +467,7 @@ type RepositoryServiceHandler interface {
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
+	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
@@ -497,6 +518,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServicePinProcedure,
 		svc.Pin,
 		connect.WithSchema(repositoryServiceMethods.ByName("Pin")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceGetHoldHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceGetHoldProcedure,
+		svc.GetHold,
+		connect.WithSchema(repositoryServiceMethods.ByName("GetHold")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceReleaseHandler := connect.NewUnaryHandlerSimple(
@@ -589,6 +616,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceFenceHostHandler.ServeHTTP(w, r)
 		case RepositoryServicePinProcedure:
 			repositoryServicePinHandler.ServeHTTP(w, r)
+		case RepositoryServiceGetHoldProcedure:
+			repositoryServiceGetHoldHandler.ServeHTTP(w, r)
 		case RepositoryServiceReleaseProcedure:
 			repositoryServiceReleaseHandler.ServeHTTP(w, r)
 		case RepositoryServiceListHoldsProcedure:
@@ -642,6 +671,10 @@ func (UnimplementedRepositoryServiceHandler) FenceHost(context.Context, *FenceHo
 
 func (UnimplementedRepositoryServiceHandler) Pin(context.Context, *PinRequest) (*PinResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.Pin is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.GetHold is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {

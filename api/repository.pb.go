@@ -729,7 +729,7 @@ func (x *RegisterHostResponse) GetHolder() string {
 // How a rebooted host finds its earlier lives.
 type ListHoldersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"` // if it ends in a slash, all hosts that start with it, such as "web-17/cli"
 	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1028,8 +1028,9 @@ type PinRequest struct {
 	//	*PinRequest_Snapshot
 	//	*PinRequest_Layer
 	Target        isPinRequest_Target `protobuf_oneof:"target"`
-	Presign       bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // not part of the request's identity: retry with it set to get fresh URLs
-	Packed        bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`  // likewise; unless presign is set, the node may send packed_chain in place of chain
+	Presign       bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                    // send URLs and a renewal too; it is not part of the request's identity
+	PackUrls      bool                `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"` // likewise; the node may send packed_urls in place of each layer's transfer
+	Packed        bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`                     // likewise; unless it sends transfers, the node may send packed_chain in place of chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1111,13 @@ func (x *PinRequest) GetPresign() bool {
 	return false
 }
 
+func (x *PinRequest) GetPackUrls() bool {
+	if x != nil {
+		return x.PackUrls
+	}
+	return false
+}
+
 func (x *PinRequest) GetPacked() bool {
 	if x != nil {
 		return x.Packed
@@ -1136,7 +1144,9 @@ func (*PinRequest_Layer) isPinRequest_Target() {}
 type PinResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // root first; empty if the hold is released
+	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`     // root first; empty if the hold is released
+	Renewal       *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
+	PackedUrls    *PackedURLs            `protobuf:"bytes,14,opt,name=packed_urls,json=packedUrls,proto3" json:"packed_urls,omitempty"`
 	PackedChain   *PackedChain           `protobuf:"bytes,15,opt,name=packed_chain,json=packedChain,proto3" json:"packed_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1186,11 +1196,270 @@ func (x *PinResponse) GetChain() []*Layer {
 	return nil
 }
 
+func (x *PinResponse) GetRenewal() *Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *PinResponse) GetPackedUrls() *PackedURLs {
+	if x != nil {
+		return x.PackedUrls
+	}
+	return nil
+}
+
 func (x *PinResponse) GetPackedChain() *PackedChain {
 	if x != nil {
 		return x.PackedChain
 	}
 	return nil
+}
+
+// When and how to get the next URLs for a hold, with GetHold.
+type Renewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"` // long before these URLs expire
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                     // signed evidence of the hold; keep it as secret as the URLs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_repository_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Renewal) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *Renewal) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// The URLs of a chain in a tenth of the bytes, root first. A layer's URL is a prefix, the
+// layer's key, a query, and its signature in hex. The Go SDK unpacks them.
+type PackedURLs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Queries       []string               `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`       // one for each prefix
+	Places        []uint32               `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"` // of each layer's prefix and query
+	Signatures    []byte                 `protobuf:"bytes,4,opt,name=signatures,proto3" json:"signatures,omitempty"` // 32 bytes each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedURLs) Reset() {
+	*x = PackedURLs{}
+	mi := &file_repository_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedURLs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedURLs) ProtoMessage() {}
+
+func (x *PackedURLs) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
+func (*PackedURLs) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PackedURLs) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *PackedURLs) GetQueries() []string {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *PackedURLs) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *PackedURLs) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+// If the hold's shard does not answer, any node signs URLs for a proof up to a week old.
+type GetHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"` // optional: from the latest renewal
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldRequest) Reset() {
+	*x = GetHoldRequest{}
+	mi := &file_repository_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldRequest) ProtoMessage() {}
+
+func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
+func (*GetHoldRequest) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetHoldRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *GetHoldRequest) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`   // without `holder`; only `id` and `released`, if it is released or unconfirmed
+	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // root first; only `id` and `transfer`, if it is unconfirmed
+	Renewal       *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Unconfirmed   bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the answer rests on the proof, so the hold may have ended since
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHoldResponse) Reset() {
+	*x = GetHoldResponse{}
+	mi := &file_repository_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHoldResponse) ProtoMessage() {}
+
+func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
+func (*GetHoldResponse) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetHoldResponse) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *GetHoldResponse) GetChain() []*Layer {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *GetHoldResponse) GetRenewal() *Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *GetHoldResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it.
@@ -1209,7 +1478,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1490,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1503,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{16}
+	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -1296,7 +1565,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1577,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1590,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{17}
+	return file_repository_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -1339,7 +1608,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1620,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1633,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{18}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 type ListHoldsRequest struct {
@@ -1378,7 +1647,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1659,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1672,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{19}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -1437,7 +1706,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1718,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1731,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{20}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1481,19 +1750,22 @@ func (x *ListHoldsResponse) GetNextPageToken() string {
 
 // Stacks open layers on `parent`, in order, and grants a hold on the last of them.
 type AddLayersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Parent        string                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"` // empty starts a new chain
-	Layers        []*LayerSpec           `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
-	Presign       bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Holder  string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Parent  string                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"` // empty starts a new chain
+	Layers  []*LayerSpec           `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
+	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
+	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
+	// makes a hold, even if the catalog has lost the first one, which it reports as released.
+	Hold          string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1777,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1790,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -1556,6 +1828,13 @@ func (x *AddLayersRequest) GetPresign() bool {
 	return false
 }
 
+func (x *AddLayersRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
 type AddLayersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -1566,7 +1845,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1857,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1870,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -1619,7 +1898,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1910,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1923,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -1662,7 +1941,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1953,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1966,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 type GetLayerRequest struct {
@@ -1699,7 +1978,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1990,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +2003,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -1743,7 +2022,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +2034,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +2047,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -1798,7 +2077,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2089,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2102,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -1884,7 +2163,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2175,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2188,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -1931,7 +2210,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2222,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2235,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -1983,7 +2262,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2274,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2287,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -2034,7 +2313,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2325,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2338,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -2079,7 +2358,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2370,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2383,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -2134,7 +2413,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2425,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2438,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -2207,7 +2486,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2498,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2511,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2261,7 +2540,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2552,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2565,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Name) GetName() string {
@@ -2316,7 +2595,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2607,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2620,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -2381,7 +2660,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2672,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2685,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -2426,7 +2705,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2717,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2730,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -2470,7 +2749,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2761,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2774,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -2517,7 +2796,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2808,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2821,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -2583,7 +2862,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2874,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2887,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -2635,7 +2914,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2926,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2939,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 type GetTopologyResponse struct {
@@ -2675,7 +2954,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2966,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2979,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -2741,7 +3020,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +3032,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3045,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -2855,20 +3134,43 @@ const file_repository_proto_rawDesc = "" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x13\n" +
-	"\x11FenceHostResponse\"\xac\x01\n" +
+	"\x11FenceHostResponse\"\xc9\x01\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1c\n" +
 	"\bsnapshot\x18\x03 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
 	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x18\n" +
-	"\apresign\x18\x05 \x01(\bR\apresign\x12\x16\n" +
+	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +
+	"\tpack_urls\x18\x0e \x01(\bR\bpackUrls\x12\x16\n" +
 	"\x06packed\x18\x0f \x01(\bR\x06packedB\b\n" +
-	"\x06target\"\x9b\x01\n" +
+	"\x06target\"\x85\x02\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
-	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12;\n" +
-	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\"\xc4\x01\n" +
+	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
+	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x128\n" +
+	"\vpacked_urls\x18\x0e \x01(\v2\x17.tidemark.v1.PackedURLsR\n" +
+	"packedUrls\x12;\n" +
+	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\":\n" +
+	"\aRenewal\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"z\n" +
+	"\n" +
+	"PackedURLs\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x18\n" +
+	"\aqueries\x18\x02 \x03(\tR\aqueries\x12\x16\n" +
+	"\x06places\x18\x03 \x03(\rR\x06places\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x04 \x01(\fR\n" +
+	"signatures\":\n" +
+	"\x0eGetHoldRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb4\x01\n" +
+	"\x0fGetHoldResponse\x12%\n" +
+	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
+	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
+	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xc4\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -2890,13 +3192,14 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa2\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb6\x01\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\tR\x06parent\x12.\n" +
 	"\x06layers\x18\x04 \x03(\v2\x16.tidemark.v1.LayerSpecR\x06layers\x12\x18\n" +
-	"\apresign\x18\x05 \x01(\bR\apresign\"f\n" +
+	"\apresign\x18\x05 \x01(\bR\apresign\x12\x12\n" +
+	"\x04hold\x18\x0e \x01(\tR\x04hold\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
 	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"#\n" +
@@ -2986,14 +3289,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x10LAYER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12LAYER_STATE_SEALED\x10\x02\x12\x19\n" +
 	"\x15LAYER_STATE_CONDEMNED\x10\x03\x12\x17\n" +
-	"\x13LAYER_STATE_DELETED\x10\x042\xe5\n" +
-	"\n" +
+	"\x13LAYER_STATE_DELETED\x10\x042\xab\v\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
 	"\tHeartbeat\x12\x1d.tidemark.v1.HeartbeatRequest\x1a\x1e.tidemark.v1.HeartbeatResponse\x12J\n" +
 	"\tFenceHost\x12\x1d.tidemark.v1.FenceHostRequest\x1a\x1e.tidemark.v1.FenceHostResponse\x128\n" +
 	"\x03Pin\x12\x17.tidemark.v1.PinRequest\x1a\x18.tidemark.v1.PinResponse\x12D\n" +
+	"\aGetHold\x12\x1b.tidemark.v1.GetHoldRequest\x1a\x1c.tidemark.v1.GetHoldResponse\x12D\n" +
 	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12J\n" +
 	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12J\n" +
 	"\tAddLayers\x12\x1d.tidemark.v1.AddLayersRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12;\n" +
@@ -3021,7 +3324,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                // 0: tidemark.v1.LayerState
 	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
@@ -3040,104 +3343,115 @@ var file_repository_proto_goTypes = []any{
 	(*FenceHostResponse)(nil),      // 14: tidemark.v1.FenceHostResponse
 	(*PinRequest)(nil),             // 15: tidemark.v1.PinRequest
 	(*PinResponse)(nil),            // 16: tidemark.v1.PinResponse
-	(*PackedChain)(nil),            // 17: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),         // 18: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 19: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),       // 20: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 21: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),       // 22: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),      // 23: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),            // 24: tidemark.v1.SealRequest
-	(*SealResponse)(nil),           // 25: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),        // 26: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),       // 27: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),         // 28: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),        // 29: tidemark.v1.PublishResponse
-	(*DeleteSnapshotRequest)(nil),  // 30: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 31: tidemark.v1.DeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),     // 32: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 33: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 34: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 35: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                   // 36: tidemark.v1.Name
-	(*SetNameRequest)(nil),         // 37: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),        // 38: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),         // 39: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),        // 40: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),       // 41: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),      // 42: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),     // 43: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),    // 44: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),            // 45: tidemark.v1.ErrorDetail
-	nil,                            // 46: tidemark.v1.Transfer.HeadersEntry
-	nil,                            // 47: tidemark.v1.Snapshot.LabelsEntry
-	nil,                            // 48: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                            // 49: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	(*Renewal)(nil),                // 17: tidemark.v1.Renewal
+	(*PackedURLs)(nil),             // 18: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),         // 19: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),        // 20: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),            // 21: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),         // 22: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 23: tidemark.v1.ReleaseResponse
+	(*ListHoldsRequest)(nil),       // 24: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),      // 25: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),       // 26: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),      // 27: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),            // 28: tidemark.v1.SealRequest
+	(*SealResponse)(nil),           // 29: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),        // 30: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),       // 31: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),         // 32: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),        // 33: tidemark.v1.PublishResponse
+	(*DeleteSnapshotRequest)(nil),  // 34: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 35: tidemark.v1.DeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),     // 36: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),    // 37: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 38: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 39: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                   // 40: tidemark.v1.Name
+	(*SetNameRequest)(nil),         // 41: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),        // 42: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),         // 43: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),        // 44: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),       // 45: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),      // 46: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),     // 47: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),    // 48: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),            // 49: tidemark.v1.ErrorDetail
+	nil,                            // 50: tidemark.v1.Transfer.HeadersEntry
+	nil,                            // 51: tidemark.v1.Snapshot.LabelsEntry
+	nil,                            // 52: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                            // 53: tidemark.v1.ListSnapshotsRequest.LabelsEntry
 }
 var file_repository_proto_depIdxs = []int32{
 	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	46, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	50, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
-	47, // 5: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	51, // 5: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	4,  // 6: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	5,  // 7: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
 	2,  // 8: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	17, // 9: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	5,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 11: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	5,  // 12: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 13: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	2,  // 14: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	48, // 15: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	6,  // 16: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	6,  // 17: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 18: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	49, // 19: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 20: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	36, // 21: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	7,  // 22: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	9,  // 23: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	11, // 24: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	13, // 25: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	15, // 26: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	18, // 27: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	20, // 28: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	22, // 29: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	24, // 30: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	26, // 31: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	28, // 32: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	30, // 33: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	32, // 34: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	34, // 35: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	37, // 36: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	39, // 37: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	41, // 38: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	43, // 39: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	8,  // 40: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	10, // 41: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	12, // 42: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	14, // 43: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	16, // 44: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	19, // 45: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	21, // 46: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	23, // 47: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	25, // 48: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	27, // 49: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	29, // 50: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	31, // 51: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	33, // 52: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	35, // 53: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	38, // 54: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	40, // 55: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	42, // 56: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	44, // 57: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 9: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	18, // 10: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	21, // 11: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	5,  // 12: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 13: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	17, // 14: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	5,  // 15: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 16: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	5,  // 17: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 18: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	2,  // 19: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	52, // 20: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	6,  // 21: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	6,  // 22: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 23: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	53, // 24: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 25: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	40, // 26: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	7,  // 27: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	9,  // 28: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	11, // 29: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	13, // 30: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	15, // 31: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	19, // 32: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	22, // 33: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	24, // 34: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	26, // 35: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	28, // 36: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	30, // 37: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	32, // 38: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	34, // 39: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	36, // 40: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	38, // 41: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	41, // 42: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	43, // 43: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	45, // 44: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	47, // 45: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	8,  // 46: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	10, // 47: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	12, // 48: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	14, // 49: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	16, // 50: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	20, // 51: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	23, // 52: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	25, // 53: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	27, // 54: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	29, // 55: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	31, // 56: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	33, // 57: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	35, // 58: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	37, // 59: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	39, // 60: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	42, // 61: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	44, // 62: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	46, // 63: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	48, // 64: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	46, // [46:65] is the sub-list for method output_type
+	27, // [27:46] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -3149,14 +3463,14 @@ func file_repository_proto_init() {
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 	}
-	file_repository_proto_msgTypes[36].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
@@ -99,6 +100,23 @@ func (c *Client) Holders(ctx context.Context, host string) iter.Seq2[*api.Holder
 		resp, err := c.rpc.ListHolders(ctx, &api.ListHoldersRequest{Host: host, PageSize: pageSize, PageToken: token})
 		return resp.GetHolders(), resp.GetNextPageToken(), err
 	})
+}
+
+// MachineHolders lists the lives of a host and those of its parts, such as
+// "web-17/cli". When a machine is dead, all of these have to be fenced.
+func (c *Client) MachineHolders(ctx context.Context, host string) iter.Seq2[*api.Holder, error] {
+	if host == "" || strings.HasSuffix(host, "/") {
+		return c.Holders(ctx, host)
+	}
+	return func(yield func(*api.Holder, error) bool) {
+		for _, name := range []string{host, host + "/"} {
+			for holder, err := range c.Holders(ctx, name) {
+				if !yield(holder, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Fence attests that the holder can no longer run its VMs. All its holds end,

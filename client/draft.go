@@ -104,11 +104,12 @@ func (d *Draft) upload(ctx context.Context, i int) error {
 	return nil
 }
 
-func (d *Draft) sign(ctx context.Context) (*api.Hold, []*api.Layer, error) {
+func (d *Draft) sign(ctx context.Context) (*api.Hold, *urls, error) {
 	req := proto.CloneOf(d.req)
 	req.Presign = true
+	req.Hold = d.ID()
 	resp, err := d.c.rpc.AddLayers(ctx, req)
-	return resp.GetHold(), resp.GetLayers(), err
+	return resp.GetHold(), &urls{layers: resp.GetLayers()}, err
 }
 
 // Seal uploads the layers and has them verified, so that Head can be pinned.

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -65,6 +66,9 @@ type fake struct {
 	snapshots map[string]*api.Snapshot
 	objects   map[string][]byte
 	signature int // URLs with another one have expired
+
+	renewAfter time.Duration
+	shardDown  bool // for GetHold
 }
 
 var content = bytes.Repeat([]byte("tidemark"), 10_000)
@@ -177,7 +181,30 @@ func (f *fake) grant(token string, presign bool, specs map[string]*api.LayerSpec
 
 func (f *fake) Pin(_ context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	hold, chain := f.grant(req.Token, req.Presign, map[string]*api.LayerSpec{"stored": client.Bytes("disk", content).Spec}, "stored")
-	return &api.PinResponse{Hold: hold, Chain: chain}, nil
+	return &api.PinResponse{Hold: hold, Chain: chain, Renewal: f.renewal()}, nil
+}
+
+func (f *fake) renewal() *api.Renewal {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &api.Renewal{AfterMs: f.renewAfter.Milliseconds(), Proof: []byte("proof")}
+}
+
+func (f *fake) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	var known, shardDown bool
+	f.with(func() {
+		known = f.holds[req.Hold] != nil
+		shardDown = f.shardDown
+	})
+	if !known {
+		return &api.GetHoldResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
+	}
+	if shardDown && string(req.Proof) != "proof" {
+		return nil, api.Errorf(api.Unavailable, "no shard, and no proof")
+	}
+	pinned, err := f.Pin(ctx, &api.PinRequest{Token: strings.TrimPrefix(req.Hold, "p0-"), Presign: true})
+	pinned.Hold.Released = pinned.Hold.Released && !shardDown
+	return &api.GetHoldResponse{Hold: pinned.Hold, Chain: pinned.Chain, Renewal: pinned.Renewal, Unconfirmed: shardDown}, err
 }
 
 func (f *fake) AddLayers(_ context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {

@@ -3,15 +3,14 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backoff"
 )
 
 // held is what a Hold and a Draft share: a hold, its layers and their URLs.
@@ -23,8 +22,15 @@ type held struct {
 	released atomic.Bool
 
 	signing sync.Mutex
-	signed  []*api.Layer  // the layers again, with their latest URLs
+	urls    urls
 	asking  chan struct{} // not nil while a node is asked for URLs; closed after
+
+	renewTimer *time.Timer
+	unattended bool // no more renewals are scheduled
+
+	// These belong to the caller who set asking.
+	renewed    time.Time
+	renewPause backoff.Backoff
 }
 
 // ID returns the hold's ID.
@@ -37,6 +43,7 @@ func (h *held) Head() string { return h.hold.Layer }
 // carries on in the background, so there is no need to call it again.
 func (h *held) Release(ctx context.Context) error {
 	h.released.Store(true)
+	h.stopRenewing()
 	if err := h.c.release(ctx, h.note, h.hold.Id); err != nil {
 		return fmt.Errorf("releasing hold %s: %w", h.hold.Id, err)
 	}
@@ -49,78 +56,43 @@ func (h *held) HandOver() error {
 	if h.note == nil {
 		return nil
 	}
+	h.stopRenewing()
 	h.note.end()
 	return h.note.j.ledger.Sync()
-}
-
-// A signer repeats the request that granted a hold, to get fresh URLs.
-type signer func(context.Context) (*api.Hold, []*api.Layer, error)
-
-// transfer returns a URL for layer i other than the stale one, which may be
-// nil. One request renews the URLs of all layers.
-func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign signer) (*api.Transfer, error) {
-	for {
-		if h.released.Load() {
-			return nil, ErrReleased
-		}
-		h.signing.Lock()
-		signed, asking := h.signed, h.asking
-		fresh := signed != nil && signed[i].Transfer != stale
-		if !fresh && asking == nil {
-			h.asking = make(chan struct{})
-		}
-		h.signing.Unlock()
-		switch {
-		case fresh:
-			return signed[i].Transfer, nil
-		case asking == nil:
-			signed, err := h.renew(ctx, sign)
-			if err != nil {
-				return nil, err
-			}
-			return signed[i].Transfer, nil
-		}
-		// If the caller who asks gives up, the next one asks under its own context.
-		select {
-		case <-asking:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: gave up waiting for URLs (%w)", api.Unavailable, ctx.Err())
-		}
-	}
-}
-
-// renew asks a node for URLs, and then wakes the callers who wait for them.
-func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
-	hold, signed, err := sign(ctx)
-	h.signing.Lock()
-	defer h.signing.Unlock()
-	close(h.asking)
-	h.asking = nil
-	switch {
-	// A granted token expires only after its hold has ended (I8).
-	case hold.GetReleased(), errors.Is(err, api.TokenExpired):
-		h.released.Store(true)
-		return nil, ErrReleased
-	case err != nil:
-		return nil, err
-	case len(signed) != len(h.layers):
-		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(signed))
-	}
-	h.signed = signed
-	return signed, nil
 }
 
 // A Hold keeps every byte of a chain in the store until it is released.
 type Hold struct {
 	held
-	req *api.PinRequest
+	req *api.PinRequest // nil after OpenHold
+}
+
+// newHold makes a Hold of a pin's reply, which has all that reading needs.
+func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
+	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain()}, req: req}
+	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
+	h.scheduleRenewal()
+	return h
+}
+
+// OpenHold returns a hold that exists, given its ID, as after a restart. It makes
+// no hold and journals nothing, and fails with ErrReleased if the hold has ended.
+func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
+	resp, err := c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: id})
+	if err != nil {
+		return nil, err
+	}
+	if resp.Hold.GetReleased() {
+		return nil, fmt.Errorf("%s: %w", id, ErrReleased)
+	}
+	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal}), nil
 }
 
 // Chain returns the layers, root first. The caller must not change them.
 func (h *Hold) Chain() []*api.Layer { return h.layers }
 
-// Request returns the request that was granted, with its token. The caller
-// must not change it.
+// Request returns the request that was granted, with its token, or nil after
+// OpenHold. The caller must not change it.
 func (h *Hold) Request() *api.PinRequest { return h.req }
 
 // Snapshot returns the ID of the snapshot that was pinned, or "" for a layer.
@@ -150,11 +122,4 @@ func (h *Hold) Copy(ctx context.Context, w io.Writer, i int) error {
 		}
 	}
 	return nil
-}
-
-func (h *Hold) sign(ctx context.Context) (*api.Hold, []*api.Layer, error) {
-	req := proto.CloneOf(h.req)
-	req.Presign = true
-	resp, err := h.c.rpc.Pin(ctx, req)
-	return resp.GetHold(), resp.GetChain(), err
 }

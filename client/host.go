@@ -38,13 +38,16 @@ func (h *Host) PinLayer(ctx context.Context, layer string) (*Hold, error) {
 }
 
 func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
-	req.Token, req.Holder = ids.NewToken().String(), h.id
+	req.Token = ids.NewToken().String()
+	req.Holder = h.id
+	req.Presign = true
+	req.PackUrls = true
 	n := h.note(req.Token)
 	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
 	if err != nil {
 		return nil, err
 	}
-	return &Hold{held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Chain}, req: req}, nil
+	return h.c.newHold(n, req, resp), nil
 }
 
 // AddLayers stacks new layers on a parent layer, or starts a chain if parent
@@ -61,7 +64,7 @@ func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) 
 		return nil, err
 	}
 	return &Draft{
-		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, signed: resp.Layers},
+		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, urls: urls{layers: resp.Layers}},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
 	}, nil
 }

@@ -19,6 +19,9 @@ import (
 // ErrJournalInUse means that a living process has the journal open.
 var ErrJournalInUse = ledger.ErrInUse
 
+// ErrForeignHold is the answer to releasing a hold that Recover reported as Foreign.
+var ErrForeignHold = errors.New("the hold stays, because its journal was copied or is from an earlier boot, so another machine may be using it")
+
 // A Journal is a file in which requests for holds are written before they are
 // sent, so that the next process can find out what became of them. Listing a
 // holder's holds cannot do that: a request may still be on its way.
@@ -29,11 +32,13 @@ type Journal struct {
 
 	recovering sync.Mutex
 	inherited  map[string][]byte // by token: what Recover has yet to deal with
+	takenOver  bool
 }
 
 // An entry is the journal's note of one hold.
 type entry struct {
 	Repository string `json:"repository"`
+	Journal    string `json:"journal"` // the ID of the ledger in which it was written
 	Owner      string `json:"owner,omitempty"`
 	Granted    bool   `json:"granted,omitempty"`  // the caller has been given it
 	Unwanted   bool   `json:"unwanted,omitempty"` // the caller has let go of it
@@ -57,6 +62,34 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 	return &Journal{c: c, repository: topology.Repository, ledger: l, inherited: l.Entries()}, nil
 }
 
+// JournalOwners returns the owners of the holds that a journal's writer had not
+// let go of. It takes no lock, so it disturbs nobody who is opening the journal.
+func JournalOwners(path string) ([]string, error) {
+	lines, err := ledger.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var owners []string
+	for _, line := range lines {
+		var e entry
+		if err := json.Unmarshal(line, &e); err != nil {
+			return nil, err
+		}
+		if !e.Unwanted {
+			owners = append(owners, e.Owner)
+		}
+	}
+	return owners, nil
+}
+
+// TakeOver attests that no other copy of the journal is in use, so that Recover
+// treats no hold as Foreign. Like a fence, it is taken at its word.
+func (j *Journal) TakeOver() {
+	j.recovering.Lock()
+	defer j.recovering.Unlock()
+	j.takenOver = true
+}
+
 // Close unlocks the journal, and removes its file if no hold is left in it.
 // Close the Client first, so that the releases under way are noted.
 func (j *Journal) Close() error { return j.ledger.Close() }
@@ -77,12 +110,21 @@ type Kept struct {
 	// Lost means that somebody else ended the hold, as a fence does. The owner
 	// must not go on using its layers.
 	Lost bool
+	// Foreign means that the journal is a copy, or was written before the last
+	// boot, which looks the same. The original's machine may still be using the
+	// hold, and may release it. It can be read from but not released, so an owner
+	// that needs the chain should pin its Head.
+	Foreign bool
 }
 
 // Recover deals with the holds that earlier processes left in the journal. It
 // returns those whose owner is still running, oldest first, and releases the
-// rest; a nil running releases all. Each request is repeated under its token
-// until its answer is final, so a copy that arrives later grants nothing.
+// rest. A nil running means that all may be running. Each request is repeated
+// under its token until its answer is final, so a copy that arrives later grants
+// nothing.
+//
+// It never releases a Foreign hold, because running speaks only for this machine.
+// Such a hold stays in the journal until a fence or an operator has ended it.
 //
 // If some fail, it returns the others too, and may be called again for the rest.
 func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
@@ -95,7 +137,10 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 	for i, token := range tokens {
 		n := &note{j: j, token: token}
 		if failures[i] = json.Unmarshal(j.inherited[token], &n.entry); failures[i] == nil {
-			keep := !n.entry.Unwanted && running != nil && running(n.entry.Owner)
+			if j.takenOver {
+				n.entry.Journal = j.ledger.ID()
+			}
+			keep := !n.entry.Unwanted && (running == nil || running(n.entry.Owner))
 			group.Go(func() error {
 				found[i], failures[i] = n.recover(ctx, keep)
 				return nil
@@ -133,7 +178,17 @@ func (h *Host) note(token string) *note {
 	if h.journal == nil {
 		return nil
 	}
-	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Owner: h.owner}}
+	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Journal: h.journal.ledger.ID(), Owner: h.owner}}
+}
+
+// foreign reports whether the entry was written in another file or another boot.
+func (n *note) foreign() bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.entry.Journal != n.j.ledger.ID()
 }
 
 func (n *note) update(change func(*entry)) {
@@ -212,6 +267,9 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	case keep:
 		n.granted()
 		return kept, nil
+	case kept.Foreign:
+		h.stopRenewing()
+		return nil, nil
 	}
 	return nil, h.Release(ctx)
 }
@@ -224,14 +282,14 @@ func grantedNothing(err error) bool {
 }
 
 func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
-	c, kept := n.j.c, &Kept{Owner: n.entry.Owner}
+	c, kept := n.j.c, &Kept{Owner: n.entry.Owner, Foreign: n.foreign()}
 	if n.entry.Pin != nil {
 		req := &api.PinRequest{}
 		if err := proto.Unmarshal(n.entry.Pin, req); err != nil {
 			return nil, nil, err
 		}
 		resp, err := c.rpc.Pin(ctx, req)
-		kept.Hold = &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain()}, req: req}
+		kept.Hold = c.newHold(n, req, resp)
 		return kept, &kept.Hold.held, err
 	}
 	req, publish := &api.AddLayersRequest{}, &api.PublishRequest{}

@@ -60,6 +60,9 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 
 // release ends a hold, in the background if the caller gives up first.
 func (c *Client) release(ctx context.Context, n *note, hold string) error {
+	if n.foreign() {
+		return ErrForeignHold
+	}
 	n.unwanted()
 	if !c.owe() {
 		return ErrClosed

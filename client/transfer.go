@@ -59,6 +59,9 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 			// Bytes are not called missing until a node has said, after they
 			// were first missed, that the hold stands.
 			firstMiss := err.error == ErrMissing && !missed
+			if err.error == ErrMissing && h.unconfirmed() {
+				firstMiss = true // the hold may have ended; renew paces the questions
+			}
 			if stale != nil && !firstMiss {
 				return err.error
 			}

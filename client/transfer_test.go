@@ -29,20 +29,63 @@ func wantContent(t *testing.T, hold *client.Hold) {
 	}
 }
 
-func TestReadSignsLazilyAndAgainAfterExpiry(t *testing.T) {
+func TestAPinIsEnoughToReadWithUntilItsURLsExpire(t *testing.T) {
 	f, hold := pinned(t)
-	pins := []int{f.count("Pin")}
+	var renewals []int
 	for i := range 3 {
 		if i == 2 {
 			f.with(func() { f.signature++ })
 		}
 		wantContent(t, hold)
-		pins = append(pins, f.count("Pin"))
+		renewals = append(renewals, f.count("GetHold"))
 	}
-	if hold.Request().Presign || !slices.Equal(pins, []int{1, 2, 2, 3}) {
-		t.Fatalf("the count of pins went %v", pins)
+	if f.count("Pin") != 1 || !slices.Equal(renewals, []int{0, 0, 1}) {
+		t.Fatalf("there were %d pins, and the count of renewals went %v", f.count("Pin"), renewals)
 	}
 	wantHolds(t, f, 1, 1)
+}
+
+func TestURLsAreRenewedAheadWithoutARead(t *testing.T) {
+	f, _, host := start(t)
+	f.with(func() { f.renewAfter = 20 * time.Millisecond })
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	f.with(func() { f.signature++ })
+	before := f.count("GetHold")
+	eventually(t, "a renewal has begun and ended", func() bool { return f.count("GetHold") >= before+2 })
+	f.inject(func(r request) bool { return r.node >= 0 && r.refuse(api.Unavailable) })
+	wantContent(t, hold)
+	if f.count("GET") != 1 {
+		t.Fatal("the read tried an expired URL")
+	}
+}
+
+func TestRenewingALostHoldMakesNoOther(t *testing.T) {
+	f, hold := pinned(t)
+	f.with(func() {
+		clear(f.holds)
+		f.signature++
+	})
+	_, err := hold.Read(patient(t), 0)
+	wantError(t, err, client.ErrReleased)
+	wantHolds(t, f, 0, 0)
+}
+
+func TestOnlyTheShardTellsALossFromAFence(t *testing.T) {
+	f, hold := pinned(t)
+	f.releaseAll()
+	f.with(func() {
+		f.shardDown = true
+		delete(f.objects, "/stored")
+	})
+	f.inject(func(r request) bool {
+		if f.count("GetHold") == 4 {
+			f.with(func() { f.shardDown = false })
+		}
+		return false
+	})
+	_, err := hold.Read(patient(t), 0)
+	wantError(t, err, client.ErrReleased)
 }
 
 func TestReadRefusesWrongBytes(t *testing.T) {
@@ -89,13 +132,16 @@ func TestReadTellsALossFromAFence(t *testing.T) {
 func TestAFenceIsNeverTakenForSomethingElse(t *testing.T) {
 	for name, fault := range map[string]func(*fake, request) bool{
 		"just after a URL was renewed": func(f *fake, r request) bool {
-			if r.name == "GET" && f.count("Pin") == 3 {
+			if r.name == "GET" && f.count("GetHold") == 1 {
 				f.releaseAll()
 				f.with(func() { delete(f.objects, "/stored") })
 			}
 			return false
 		},
-		"long ago": func(_ *fake, r request) bool { return r.name == "Pin" && r.refuse(api.TokenExpired) },
+		"long ago": func(f *fake, _ request) bool {
+			f.with(func() { clear(f.holds) })
+			return false
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, hold := pinned(t)

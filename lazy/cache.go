@@ -36,6 +36,7 @@ const (
 type cache struct {
 	chain           *layer.Chain
 	limit           int64
+	giveUpAfter     time.Duration
 	needed, guessed *semaphore.Weighted
 
 	ctx      context.Context // ends at close
@@ -57,10 +58,10 @@ type entry struct {
 	place *list.Element
 }
 
-func newCache(chain *layer.Chain, limit int64) *cache {
+func newCache(chain *layer.Chain, limit int64, giveUpAfter time.Duration) *cache {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &cache{
-		chain: chain, limit: limit, ctx: ctx, cancel: cancel, entries: map[*layer.Chunk]*entry{},
+		chain: chain, limit: limit, giveUpAfter: giveUpAfter, ctx: ctx, cancel: cancel, entries: map[*layer.Chunk]*entry{},
 		needed: semaphore.NewWeighted(neededChunks), guessed: semaphore.NewWeighted(guessedChunks),
 	}
 }
@@ -155,6 +156,29 @@ func appendToRun(runs [][]*layer.Chunk, chunk *layer.Chunk) [][]*layer.Chunk {
 
 // request gives each chunk of a run its bytes or an error.
 func (c *cache) request(run []*layer.Chunk) {
+	retries := retrier{limit: c.giveUpAfter}
+	for {
+		failed, err := c.try(run)
+		if len(failed) == 0 {
+			return
+		}
+		run = failed
+		if retries.wait(c.ctx, err) {
+			continue
+		}
+		if c.ctx.Err() != nil {
+			err = fs.ErrClosed
+		}
+		for _, chunk := range failed {
+			c.finish(chunk, nil, err)
+		}
+		return
+	}
+}
+
+// try caches the chunks of a run that the store gives right. It returns the
+// others, and the error of the last of them.
+func (c *cache) try(run []*layer.Chunk) (failed []*layer.Chunk, failure error) {
 	for limit := patience; len(run) > 0; {
 		ctx, cancel := context.WithTimeout(c.ctx, limit)
 		err := c.chain.Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
@@ -170,14 +194,13 @@ func (c *cache) request(run []*layer.Chunk) {
 			slog.Warn("a read is still waiting for the store, or for a new URL", "error", err)
 			limit = min(2*limit, 10*patience) // the link may only be slow
 		default:
-			if c.ctx.Err() != nil {
-				err = fs.ErrClosed
-			}
-			// A bad chunk does not take its neighbours with it.
-			c.finish(run[0], nil, err)
+			// A bad chunk does not hold up its neighbours.
+			failed = append(failed, run[0])
+			failure = err
 			run = run[1:]
 		}
 	}
+	return failed, failure
 }
 
 func (c *cache) finish(chunk *layer.Chunk, data []byte, err error) {

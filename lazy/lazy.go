@@ -11,9 +11,10 @@
 // Opening costs one round trip to the store at any depth, and a small read at
 // most one more. Every byte is verified before it is cached or returned.
 //
-// A read waits for as long as the store is away, because a guest bears a slow
-// disk better than a failing one. If the holder is fenced, reads give the right
-// bytes for as long as those can be had, and then client.ErrReleased.
+// A read waits for as long as the store is away or gives wrong answers, because
+// a guest bears a slow disk better than a failing one. If the holder is fenced,
+// reads give the right bytes for as long as those can be had, and then
+// client.ErrReleased.
 package lazy
 
 import (
@@ -23,6 +24,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/layer"
 )
@@ -33,7 +35,7 @@ const (
 	DefaultReadAhead = 16 << 20
 )
 
-// Options are sizes in bytes. Zero means the default, and less means none.
+// Options has sizes in bytes, of which zero means the default, and less means none.
 type Options struct {
 	// Cache bounds the bytes that are kept, for all files together. Chunks on
 	// their way from the store can take 96 MiB more, and their buffers.
@@ -41,6 +43,9 @@ type Options struct {
 	// ReadAhead bounds how far fetching runs ahead of a sequential reader.
 	// No more than a quarter of Cache is used for that.
 	ReadAhead int64
+	// GiveUpAfter fails a read whose bytes the store has denied, or given wrong,
+	// for this long. With zero, only the end of the hold fails a read.
+	GiveUpAfter time.Duration
 }
 
 // A Snapshot is the files of a held chain. It is safe for concurrent use.
@@ -52,11 +57,15 @@ type Snapshot struct {
 // Open reads the indexes of a *client.Hold's chain. The hold must last until
 // Close. The context bounds only Open.
 func Open(ctx context.Context, hold layer.Source, o Options) (*Snapshot, error) {
+	retries := retrier{limit: o.GiveUpAfter}
 	chain, err := layer.Open(ctx, hold)
+	for err != nil && retries.wait(ctx, err) {
+		chain, err = layer.Open(ctx, hold)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{cache: newCache(chain, cmp.Or(o.Cache, DefaultCache))}
+	s := &Snapshot{cache: newCache(chain, cmp.Or(o.Cache, DefaultCache), o.GiveUpAfter)}
 	window := min(cmp.Or(o.ReadAhead, DefaultReadAhead), s.cache.limit/4)
 	for _, image := range chain.Images() {
 		s.files = append(s.files, &File{image: image, cache: s.cache, window: window})

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -186,7 +187,7 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 	s, broken := newStore(t, 3*mib+123, 60), errors.New("broken")
 	for _, limit := range []int64{-1, 2 * mib, 0} {
 		s.before = nil
-		snapshot, f := s.open(t, Options{Cache: limit})
+		snapshot, f := s.open(t, Options{Cache: limit, GiveUpAfter: time.Nanosecond})
 		var failing atomic.Bool
 		failing.Store(true)
 		s.before = func(context.Context) error {
@@ -233,7 +234,7 @@ func TestReaderAtContract(t *testing.T) {
 
 func TestACorruptChunkFailsAlone(t *testing.T) {
 	s := newStore(t, mib, 1)
-	_, f := s.open(t, Options{})
+	_, f := s.open(t, Options{GiveUpAfter: time.Millisecond})
 	s.objects[0][layer.ChunkSize+9] ^= 1
 	if err := s.read(t, f, 0, mib); !errors.Is(err, layer.ErrCorrupt) {
 		t.Fatalf("got %v", err)
@@ -244,6 +245,50 @@ func TestACorruptChunkFailsAlone(t *testing.T) {
 	}
 	s.objects[0][layer.ChunkSize+9] ^= 1
 	check(t, s.read(t, f, 0, mib))
+}
+
+func TestOnlyTheEndOfTheHoldFailsARead(t *testing.T) {
+	s := newStore(t, mib, 1)
+	for _, fault := range []error{client.ErrMissing, client.ErrCorrupt, errors.New("the store said 403 Forbidden")} {
+		synctest.Test(t, func(t *testing.T) {
+			var until time.Time
+			var then error
+			s.before = func(context.Context) error {
+				if time.Now().Before(until) {
+					return fault
+				}
+				return then
+			}
+			until = time.Now().Add(5 * time.Second)
+			_, f := s.open(t, Options{})
+			until = time.Now().Add(time.Minute)
+			check(t, s.read(t, f, 0, block))
+			until = time.Now().Add(5 * time.Second)
+			then = client.ErrReleased
+			if err := s.read(t, f, mib/2, block); !errors.Is(err, client.ErrReleased) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
+	s := newStore(t, mib, 1)
+	synctest.Test(t, func(t *testing.T) {
+		_, f := s.open(t, Options{})
+		s.objects[0][9] ^= 1
+		var waiting sync.WaitGroup
+		waiting.Go(func() {
+			if err := s.read(t, f, 0, mib); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(5 * time.Second)
+		check(t, s.read(t, f, layer.ChunkSize, block))
+		synctest.Wait()
+		s.objects[0][9] ^= 1
+		waiting.Wait()
+	})
 }
 
 func TestAStalledRequestIsMadeAnewUntilClose(t *testing.T) {

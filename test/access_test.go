@@ -148,6 +148,7 @@ var mayCall = map[protoreflect.Name]string{
 	"Heartbeat":      "admin host",
 	"FenceHost":      "admin host",
 	"Pin":            "admin host",
+	"GetHold":        "admin host",
 	"Release":        "admin host",
 	"ListHolds":      "admin host",
 	"AddLayers":      "admin host",

@@ -120,6 +120,10 @@ func TestAttach(t *testing.T) {
 		{"Sockets", attachSockets},
 		{"Corrupt", attachCorrupt},
 		{"Fenced", attachFenced},
+		{"Restarted", attachRestarted},
+		{"Terminated", attachTerminated},
+		{"CopiedJournal", copiedJournal},
+		{"DeadHost", deadHost},
 		{"Faults", func(w *world) { attachUnderFaults(w, &urls) }},
 	} {
 		t.Run(s.name, func(t *testing.T) { s.run(enter(t, cluster)) })
@@ -133,7 +137,7 @@ func attachSockets(w *world) {
 	w.wantText(w.run(w.command("qemu-io", "-f", "raw", "-c", "write 0 512", a.uri), 1), "can't open")
 	a.interrupt()
 
-	// A live socket is left alone. A killed run's is taken over, and its hold released.
+	// A live socket is left alone. A killed run's is taken over, and so is its hold.
 	dir, err := os.MkdirTemp("", "a b")
 	w.check(err)
 	defer os.RemoveAll(dir)
@@ -148,7 +152,7 @@ func attachSockets(w *world) {
 }
 
 func attachCorrupt(w *world) {
-	a := pushDisk(w).start()
+	a := pushDisk(w).start("--give-up-after=100ms")
 	object, err := os.OpenFile(objectPath(w.store, a.chain[2].Key), os.O_WRONLY, 0)
 	w.check(err)
 	_, err = object.WriteAt([]byte("bit rot"), 1000)

@@ -71,7 +71,8 @@ func fenceOnEveryShard(w *world) {
 	w.check(w.sdk.Fence(w.ctx, dead.ID(), "again"))
 	eventually(w, "its holds are released", func() bool { return len(w.holds(dead)) == 0 })
 	for _, hold := range holds {
-		w.wantError(readAll(w.ctx, hold), client.ErrReleased)
+		_, err := w.sdk.OpenHold(w.ctx, hold.ID())
+		w.wantError(err, client.ErrReleased)
 	}
 
 	// The same boot stays fenced, and the host's other life is untouched.
@@ -84,8 +85,9 @@ func fenceOnEveryShard(w *world) {
 		}
 	}
 	w.delete(snapshots...)
-	for _, s := range snapshots[1:] {
+	for i, s := range snapshots[1:] {
 		w.waitUntilGone(s.layers...)
+		w.wantError(readAll(w.ctx, holds[i+1]), client.ErrReleased) // its URLs worked until now
 	}
 	w.check(errors.Join(readAll(w.ctx, bystander), bystander.Release(w.ctx)))
 }

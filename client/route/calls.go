@@ -58,6 +58,10 @@ func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*node).Pin, req)
 }
 
+func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*node).GetHold, req)
+}
+
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
 	return call(ctx, r, shardOf(req.GetHold()), (*node).Release, req)
 }
@@ -67,7 +71,7 @@ func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api
 }
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetParent(), req.GetHolder())), (*node).AddLayers, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*node).AddLayers, req)
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {

@@ -19,6 +19,7 @@ const (
 	storeCalls             // they wait for the store
 	fences                 // they wait for every shard, and must get through an overload
 	heartbeats             // a host whose heartbeats wait may be fenced
+	renewals               // they are answered even while the other calls wait for their shard
 )
 
 func (r *Router) lane(to target) *semaphore.Weighted {

@@ -7,10 +7,14 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -25,24 +29,33 @@ type attachment struct {
 	*remote
 	socket, listen string
 	cacheMiB       uint32
+	giveUpAfter    time.Duration
+
+	// users counts the clients that are connected. It stands still once attach is stopping.
+	users atomic.Int64
+	// awaited is set while the VM of an earlier run has yet to read again.
+	awaited atomic.Bool
 }
 
 func init() {
 	var a attachment
 	cmd := &cobra.Command{
-		Use:   "attach SNAPSHOT|LAYER [NAME...]",
+		Use:   "attach SNAPSHOT|LAYER|HOLD [NAME...]",
 		Short: "Serve a snapshot's files over NBD, fetching blocks as they are read",
 		Long: `Attach pins a snapshot, and serves its files, or the named ones, as read-only
 NBD exports. Once they are ready it prints the URI of each. For a disk that a VM
 writes to, put an overlay on top.
 
-The hold lasts until Ctrl-C, even if the snapshot is deleted. While the store is
-away, reads wait. If the holder is fenced, attach ends with exit code 4 at the
-first read that finds its bytes gone. --timeout bounds only the start.
+The hold lasts until Ctrl-C (SIGINT), even if the snapshot is deleted. SIGTERM
+ends it too, unless a client is connected. While the store is away or gives wrong
+answers, reads wait. If the holder is fenced, attach ends with exit code 4 once
+it learns that the hold is gone. --timeout bounds only the start.
 
-If attach is killed, a later command on this machine releases its hold. For a VM
-that must outlive that, also take a hold with tidemark pin. A new attach can
-then name that hold's layer, even once the snapshot is deleted.
+If attach ends in any other way, its VM may live on, so the hold stays. The same
+command, with the same --socket or --listen, serves the same bytes again from
+that hold. tidemark leftovers lists such holds, and tidemark release ends them.
+
+Given the ID of a HOLD, attach reads from that hold and never releases it.
 
 NBD has no authentication. By default the socket is in a new directory that
 only you can enter.`,
@@ -53,25 +66,43 @@ only you can enter.`,
 	a.remote = newRemote(cmd, briefly, func(ctx context.Context, _ *remote, args []string) error {
 		// The heap is mostly the cache, which Go's default would let double.
 		debug.SetGCPercent(25)
-		hold, err := a.pin(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		snapshot, err := lazy.Open(ctx, hold, lazy.Options{Cache: max(1, int64(a.cacheMiB)<<20)})
-		if err == nil {
-			err = a.serve(cmd.Context(), snapshot, args[1:])
-		}
-		// Not under Ctrl-C's context, so that the release can outlast a failover.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), briefly)
-		defer cancel()
-		return errors.Join(err, hold.Release(ctx))
+		return a.run(ctx, cmd.Context(), args[0], args[1:])
 	})
 	a.holdsWhileRunning(cmd)
 	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
 	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
 	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", lazy.DefaultCache>>20, "how much of what was read to keep in memory")
+	cmd.Flags().DurationVar(&a.giveUpAfter, "give-up-after", 0, "fail a read whose bytes have been missing or wrong for this long; 0 is never")
 	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
 	root.AddCommand(cmd)
+}
+
+// run starts under one context, and serves under another.
+func (a *attachment) run(starting, serving context.Context, target string, names []string) error {
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
+	hold, err := a.hold(starting, target)
+	if err != nil {
+		return err
+	}
+	snapshot, err := lazy.Open(starting, hold, lazy.Options{Cache: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
+	if err == nil {
+		err = a.serve(serving, snapshot, names)
+	}
+	if isHold(target) {
+		return err
+	}
+	signal.Stop(interrupts) // which waits for a signal that is being delivered
+	inUse := a.users.Load() > 0 || a.awaited.Load()
+	if inUse && len(interrupts) == 0 && !errors.Is(err, client.ErrReleased) {
+		fmt.Fprintf(os.Stderr, "tidemark: hold %s stays, because a VM may be using it; attach again, or end it with tidemark release\n", hold.ID())
+		return err
+	}
+	// Not under Ctrl-C's context, so that the release can outlast a failover.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(serving), briefly)
+	defer cancel()
+	return errors.Join(err, hold.Release(ctx))
 }
 
 // serve returns when ctx ends, or the hold turns out to have.
@@ -90,7 +121,7 @@ func (a *attachment) serve(ctx context.Context, snapshot *lazy.Snapshot, names [
 		if file == nil {
 			return fmt.Errorf("%w: the snapshot has no file named %s", api.NotFound, name)
 		}
-		exports[name] = heldFile{file, stop}
+		exports[name] = heldFile{file, stop, &a.awaited}
 	}
 	if a.socket == "" && a.listen == "" {
 		dir, err := os.MkdirTemp("", "tidemark-")
@@ -107,7 +138,7 @@ func (a *attachment) serve(ctx context.Context, snapshot *lazy.Snapshot, names [
 	if err := a.announce(base, names, exports); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	err = nbd.Serve(ctx, listener, exports)
+	err = nbd.Serve(ctx, countingListener{listener, ctx, a}, exports)
 	if cause := context.Cause(ctx); errors.Is(cause, client.ErrReleased) {
 		return cause
 	}
@@ -162,13 +193,46 @@ func (a *attachment) announce(uri url.URL, names []string, exports map[string]nb
 // A heldFile reports a read that finds the hold gone.
 type heldFile struct {
 	*lazy.File
-	lost func(error)
+	lost    func(error)
+	awaited *atomic.Bool // cleared by the first read
 }
 
 func (f heldFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.awaited.Store(false)
 	n, err := f.File.ReadAt(p, offset)
 	if errors.Is(err, client.ErrReleased) {
 		f.lost(err)
 	}
 	return n, err
+}
+
+// A countingListener keeps an attachment's count of users until ctx ends.
+type countingListener struct {
+	net.Listener
+	ctx context.Context
+	a   *attachment
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.a.users.Add(1)
+	left := sync.OnceFunc(func() {
+		if l.ctx.Err() == nil {
+			l.a.users.Add(-1)
+		}
+	})
+	return countedConn{conn, left}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	left func()
+}
+
+func (c countedConn) Close() error {
+	c.left()
+	return c.Conn.Close()
 }

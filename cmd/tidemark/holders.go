@@ -17,14 +17,16 @@ func init() {
 		Use:   "holders [HOST]",
 		Short: "List the lives of a host, or of all hosts",
 		Long: `Holders shows each life as unwatched (it never sent a heartbeat), watched, suspect
-or fenced, with the evidence. A suspect keeps its holds until it is fenced.`,
+or fenced, with the evidence. A suspect keeps its holds until it is fenced.
+
+A HOST includes its parts, such as HOST/cli, which has the holds of its commands.`,
 		Example: `  tidemark holders --suspects
   tidemark holders web-17 --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
 		r.row("HOLDER", "HOST", "BOOT ID", "STATE", "DETAILS")
-		for h, err := range r.Holders(ctx, strings.Join(args, "")) {
+		for h, err := range r.MachineHolders(ctx, strings.Join(args, "")) {
 			if err == nil && (h.Suspect || !suspects) {
 				state, details := holderState(h)
 				r.row(h.Id, h.Host, h.BootId, state, details)

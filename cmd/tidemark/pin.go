@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
@@ -27,13 +27,7 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		if err != nil {
 			return err
 		}
-		req := proto.CloneOf(hold.Request())
-		req.Presign = presign
-		// The same token gives the same hold, as the API shows it.
-		resp, err := r.Raw().Pin(ctx, req)
-		if err == nil && resp.Hold.Released {
-			err = client.ErrReleased
-		}
+		resp, err := r.pinReply(ctx, hold, presign)
 		if err == nil {
 			err = hold.HandOver()
 		}
@@ -57,12 +51,35 @@ The hold outlives this command and never expires; end it with tidemark release.`
 	root.AddCommand(cmd)
 }
 
+// pinReply shows a hold as the API does.
+func (r *remote) pinReply(ctx context.Context, hold *client.Hold, presign bool) (*api.PinResponse, error) {
+	got, err := r.Raw().GetHold(ctx, &api.GetHoldRequest{Hold: hold.ID()})
+	if err != nil {
+		return nil, err
+	}
+	if got.Hold.Released {
+		return nil, client.ErrReleased
+	}
+	got.Hold.Holder = hold.Request().Holder
+	if presign {
+		return &api.PinResponse{Hold: got.Hold, Chain: got.Chain, Renewal: got.Renewal}, nil
+	}
+	for _, l := range got.Chain {
+		l.Transfer = nil
+	}
+	return &api.PinResponse{Hold: got.Hold, Chain: got.Chain}, nil
+}
+
 // pin takes a name or either kind of ID. An ID's first letter says which it is.
 func (r *remote) pin(ctx context.Context, id string) (*client.Hold, error) {
 	host, err := r.ownHost(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return pinAs(ctx, host, id)
+}
+
+func pinAs(ctx context.Context, host *client.Host, id string) (*client.Hold, error) {
 	if strings.HasPrefix(id, "l") && !client.IsName(id) {
 		return host.PinLayer(ctx, id)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
@@ -31,6 +32,9 @@ type Catalog interface {
 
 // A Guard stands before all that a node serves.
 type Guard struct {
+	// Proofs checks the proofs of holds. Set it before the first call.
+	Proofs *proof.Signer
+
 	catalog Catalog
 	hosts   *hosts
 	revoked *revocations

@@ -57,6 +57,8 @@ func (g *Guard) checkHost(ctx context.Context, who *certs.Identity, request any)
 			return api.Errorf(api.InvalidArgument, "holder: %v", err)
 		}
 		return g.ownHolder(ctx, who, holder.Number)
+	case *api.GetHoldRequest:
+		return g.getsOwnHold(ctx, who, req)
 	case *api.ReleaseRequest:
 		hold, err := ids.ParseHold(req.Hold)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -103,11 +104,15 @@ func (v *View) signedHolder(secret []byte, number uint32) Holder {
 	return h
 }
 
-// Holders lists the holders of one host, or of all if host is empty, ordered
-// by host and boot ID. It starts after the holder with that ID, unless it is zero.
+// Holders lists the holders of one host, or of all that start with host if it is
+// empty or ends in a slash, ordered by host and boot ID. It starts after the
+// holder with that ID, unless it is zero.
 func (v *View) Holders(secret []byte, host string, after ids.Holder, limit int) ([]Holder, error) {
 	from := in(tableBoot)
-	if host != "" {
+	isPrefix := host == "" || strings.HasSuffix(host, "/")
+	if isPrefix {
+		from = append(from, host...)
+	} else {
 		from = from.text(host)
 	}
 	to := from.end()
@@ -116,7 +121,7 @@ func (v *View) Holders(secret []byte, host string, after ids.Holder, limit int) 
 			return nil, UnknownHolder
 		}
 		last := v.signedHolder(secret, after.Number)
-		if host != "" && last.Host != host {
+		if last.Host != host && !(isPrefix && strings.HasPrefix(last.Host, host)) {
 			return nil, UnknownHolder
 		}
 		from = in(tableBoot).text(last.Host).text(last.BootID).tag(0)

@@ -35,6 +35,7 @@ type Ledger struct {
 	mu      sync.Mutex
 	file    *os.File // nil once closed
 	entries map[string][]byte
+	id      string // see ID
 	changes int64
 	synced  int64 // the last change that is durable
 	syncing bool
@@ -59,13 +60,29 @@ func Open(path string) (*Ledger, error) {
 	}
 	l := &Ledger{path: path, sync: (*os.File).Sync, file: file, entries: map[string][]byte{}}
 	l.idle.L = &l.mu
+	l.load(data)
+	if err := l.identify(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return l, nil
+}
+
+// Read returns the map in a file without locking it, so it may be out of date at once.
+func Read(path string) (map[string][]byte, error) {
+	data, err := os.ReadFile(path)
+	l := &Ledger{entries: map[string][]byte{}}
+	l.load(data)
+	delete(l.entries, identityKey)
+	return l.entries, err
+}
+
+func (l *Ledger) load(data []byte) {
 	for line := range bytes.SplitSeq(data, []byte("\n")) {
 		sum, change, _ := bytes.Cut(line, []byte(" "))
 		if key, value, _ := bytes.Cut(change, []byte(" ")); string(sum) == checksum(change) {
 			l.apply(string(key), value)
 		}
 	}
-	return l, nil
 }
 
 // lock tries again if the file's last owner removed or replaced it just as it
@@ -168,7 +185,10 @@ func (l *Ledger) rewrite() error {
 	if err != nil {
 		return err
 	}
-	var data []byte
+	data, err := l.identityLine(next)
+	if err != nil {
+		return errors.Join(err, os.Remove(next.Name()), next.Close())
+	}
 	for key, value := range l.entries {
 		data = appendLine(data, key, value)
 	}

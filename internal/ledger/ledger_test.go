@@ -52,6 +52,7 @@ func TestATornWriteSpoilsOnlyItself(t *testing.T) {
 func TestItStaysSmallAndLocked(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ledger")
 	l := open(t, path)
+	id := l.ID()
 	l.Set("kept", []byte("1"))
 	for i := range 3 * slack {
 		l.Set(fmt.Sprint(i), []byte("1"))
@@ -67,6 +68,9 @@ func TestItStaysSmallAndLocked(t *testing.T) {
 	l.Set("later", []byte("2"))
 	check(t, l.Close())
 	l = open(t, path)
+	if l.ID() != id {
+		t.Fatal("the rewritten file is taken for a copy")
+	}
 	want(t, l, map[string][]byte{"kept": []byte("1"), "later": []byte("2")})
 	l.Set("kept", nil)
 	l.Set("later", nil)

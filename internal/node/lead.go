@@ -50,7 +50,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	}
 	loop, log := arbiter.NewLoop(order), n.log.With("shard", id)
 	local := &server.Local{
-		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(), Era: rows.Era()},
+		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Peers: n.router.Peers(), Era: rows.Era()},
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: &leased{Layers: n.layers}, Peers: n.router.Peers(),
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/store"
@@ -70,8 +71,11 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return err
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
+	n.router.Store = n.layers
+	n.router.Proofs = proof.NewSigner(c.Stores[0].SecretKey, n.layers.Repository(), time.Now)
 	if n.credential != nil {
 		n.guard = access.New(n.router.Catalog(), n.layers, c.Dir, log)
+		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)
 	}

@@ -39,7 +39,8 @@ func FuzzChainsInJSON(f *testing.F) {
 		for _, reply := range []proto.Message{
 			&api.PinResponse{Hold: &api.Hold{Id: "h"}, Chain: chain},
 			&api.PinResponse{Hold: &api.Hold{Released: true}},
-			&api.PinResponse{PackedChain: &api.PackedChain{Repository: "r"}},
+			&api.PinResponse{PackedChain: &api.PackedChain{Repository: "r"}, PackedUrls: &api.PackedURLs{Places: []uint32{1}}},
+			&api.PinResponse{Chain: chain, Renewal: &api.Renewal{Proof: []byte("p")}},
 			&api.GetSnapshotResponse{Snapshot: &api.Snapshot{Namespace: kind}, Chain: chain},
 			&api.GetSnapshotResponse{Chain: chain[:1]},
 		} {
@@ -60,7 +61,7 @@ func parse(t *testing.T, data []byte) (value any) {
 
 func TestTheShortCutKnowsEveryField(t *testing.T) {
 	for m, known := range map[proto.Message]int{
-		&api.PinResponse{}: 3, &api.GetSnapshotResponse{}: 2, &api.Layer{}: 6, &api.LayerSpec{}: 5, &api.Transfer{}: 3,
+		&api.PinResponse{}: 5, &api.GetSnapshotResponse{}: 2, &api.Layer{}: 6, &api.LayerSpec{}: 5, &api.Transfer{}: 3,
 	} {
 		if m.ProtoReflect().Descriptor().Fields().Len() != known {
 			t.Errorf("%T has changed; bring json.go up to date, and then this count", m)

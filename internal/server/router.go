@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/insight"
+	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/watch"
@@ -52,6 +53,10 @@ type Local struct {
 
 // A Router knows where each shard is.
 type Router struct {
+	// Store and Proofs renew the URLs of holds whose shard is down. Set them before Mount.
+	Store  shard.Store
+	Proofs *proof.Signer
+
 	config     config.Node
 	repository ids.Repository
 	engine     engine.Engine

@@ -34,6 +34,9 @@ func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, 
 }
 
 func (c calls) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	if req.Hold != "" {
+		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "hold", req.Hold, req)
+	}
 	if req.Parent == "" {
 		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "holder", req.Holder, req)
 	}

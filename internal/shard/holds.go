@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -46,14 +45,24 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
-	// A packed chain has no room for the size of parts.
-	if req.Packed && !req.Presign && !slices.ContainsFunc(entries, func(e catalog.Entry) bool { return e.Spec.PartShift != 0 }) {
+	if req.Presign {
+		reply.Renewal = s.renewal(hold.ID, entries)
+	}
+	if req.Presign && req.PackUrls && packable(entries) {
+		reply.PackedUrls, err = s.packedURLs(entries)
+		if err != nil {
+			return nil, err
+		}
+	}
+	needsTransfers := req.Presign && reply.PackedUrls == nil
+	if req.Packed && !needsTransfers && packable(entries) {
 		reply.PackedChain = s.packedReply(entries)
 		return reply, nil
 	}
 	chain := sealedLayers(entries)
-	if reply.Chain = s.layersReply(chain); req.Presign {
-		err = s.presignGets(reply.Chain, chain)
+	reply.Chain = s.layersReply(chain)
+	if needsTransfers {
+		err = presignGets(s.Store, reply.Chain, chain)
 	}
 	return reply, err
 }

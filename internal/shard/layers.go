@@ -21,6 +21,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
+	if req.Hold != "" {
+		return s.renewUploads(ctx, req, add)
+	}
 	if add.Parent.Serial != 0 {
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
 	}

@@ -61,9 +61,9 @@ func sealedLayers(chain []catalog.Entry) []catalog.Layer {
 }
 
 // presignGets adds a transfer to the reply for each layer.
-func (s *Shard) presignGets(replies []*api.Layer, layers []catalog.Layer) error {
+func presignGets(objects Store, replies []*api.Layer, layers []catalog.Layer) error {
 	for i, l := range layers {
-		get, err := s.Store.PresignGet(l)
+		get, err := objects.PresignGet(l)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -30,6 +31,7 @@ type Shard struct {
 	ID      ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
+	Proofs  *proof.Signer // without it, URLs come with no proof
 	Peers   api.PeerServiceClient
 	Era     uint64 // the engine's count of forced starts
 }

@@ -16,6 +16,10 @@ import (
 // transferLife is how long a presigned URL works.
 const transferLife = time.Hour
 
+// RenewAfter is when a host should ask for new URLs. It leaves two thirds of
+// their life in which to reach any node.
+const RenewAfter = transferLife / 3
+
 // Layers is one repository's objects, over all its buckets. It is the only
 // part of a node that can delete, and it wants proof (I6).
 type Layers struct {

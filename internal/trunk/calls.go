@@ -10,7 +10,7 @@ import (
 
 // Pin has the chain sent packed, and unpacks it unless the caller asked for that.
 func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	if req.GetPacked() || req.GetPresign() || req == nil {
+	if req.GetPacked() || req.GetPresign() && !req.GetPackUrls() || req == nil {
 		return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
 	}
 	req = proto.CloneOf(req)

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+// This file keeps a hold's URLs fresh. Renewing them never makes a hold.
+
+// urls are what one reply said about the way to a hold's layers.
+type urls struct {
+	layers      []*api.Layer    // with their transfers, unless packed is set
+	packed      *api.PackedURLs // spelt out at the first read, which many holds never make
+	renewal     *api.Renewal
+	unconfirmed bool // the hold's shard was down, and a node signed them on proof
+}
+
+// A signer asks a node for fresh URLs.
+type signer func(context.Context) (*api.Hold, *urls, error)
+
+// transfer returns a URL for layer i other than the stale one, which may be
+// nil. One request renews the URLs of all layers.
+func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign signer) (*api.Transfer, error) {
+	for {
+		if h.released.Load() {
+			return nil, ErrReleased
+		}
+		h.signing.Lock()
+		signed := h.urls.unpacked()
+		fresh := signed != nil && signed[i].Transfer != stale
+		asking := h.asking
+		if !fresh && asking == nil {
+			h.asking = make(chan struct{})
+		}
+		h.signing.Unlock()
+		switch {
+		case fresh:
+			return signed[i].Transfer, nil
+		case asking == nil:
+			signed, err := h.renew(ctx, sign)
+			if err != nil {
+				return nil, err
+			}
+			return signed[i].Transfer, nil
+		}
+		// If the caller who asks gives up, the next one asks under its own context.
+		select {
+		case <-asking:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: gave up waiting for URLs (%w)", api.Unavailable, ctx.Err())
+		}
+	}
+}
+
+// unpacked returns the layers with their transfers, or nil if new ones are needed.
+func (u *urls) unpacked() []*api.Layer {
+	if u.packed != nil {
+		u.layers = unpackURLs(u.layers, u.packed)
+		u.packed = nil
+	}
+	return u.layers
+}
+
+// unpackURLs returns nil if the URLs do not fit the chain.
+func unpackURLs(chain []*api.Layer, p *api.PackedURLs) []*api.Layer {
+	const signatureSize = 32
+	if len(p.Places) != len(chain) || len(p.Signatures) != len(chain)*signatureSize || len(p.Queries) != len(p.Prefixes) {
+		return nil
+	}
+	signed := make([]*api.Layer, len(chain))
+	for i, place := range p.Places {
+		if int(place) >= len(p.Prefixes) {
+			return nil
+		}
+		signature := hex.EncodeToString(p.Signatures[i*signatureSize:][:signatureSize])
+		url := p.Prefixes[place] + chain[i].Key + p.Queries[place] + signature
+		signed[i] = &api.Layer{Id: chain[i].Id, Transfer: &api.Transfer{Url: url}}
+	}
+	return signed
+}
+
+// calmAfter is how long a hold must go without a renewal for the next to be made at once.
+const calmAfter = 5 * time.Second
+
+// renew asks a node for URLs, and then wakes the callers who wait for them. Its
+// caller has set h.asking.
+func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
+	// A store that refuses every read must not turn them all into calls on the catalog.
+	if time.Since(h.renewed) < calmAfter {
+		_ = h.renewPause.Wait(ctx) // sign reports a context that has ended
+	} else {
+		h.renewPause = backoff.Backoff{}
+	}
+	hold, fresh, err := sign(ctx)
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	h.renewed = time.Now()
+	close(h.asking)
+	h.asking = nil
+	switch {
+	case hold.GetReleased():
+		h.released.Store(true)
+		return nil, ErrReleased
+	case err != nil:
+		return nil, err
+	case len(fresh.layers) != len(h.layers):
+		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(fresh.layers))
+	}
+	h.urls = *fresh
+	return fresh.layers, nil
+}
+
+// unconfirmed reports whether the latest URLs came without the word of the hold's shard.
+func (h *held) unconfirmed() bool {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	return h.urls.unconfirmed
+}
+
+func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
+	h.signing.Lock()
+	proof := h.urls.renewal.GetProof()
+	h.signing.Unlock()
+	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: h.ID(), Proof: proof})
+	return resp.GetHold(), &urls{layers: resp.GetChain(), renewal: resp.GetRenewal(), unconfirmed: resp.GetUnconfirmed()}, err
+}
+
+// scheduleRenewal has the URLs renewed long before they expire, whether or not
+// anybody reads. Then no read waits for a node, and an outage begins with URLs
+// and a proof that have most of their life ahead.
+func (h *Hold) scheduleRenewal() {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	after := time.Duration(h.urls.renewal.GetAfterMs()) * time.Millisecond
+	if after <= 0 || h.released.Load() || h.unattended {
+		return
+	}
+	// The jitter spreads out VMs that were started together.
+	h.renewTimer = time.AfterFunc(after-rand.N(after/5), h.renewAhead)
+}
+
+// renewAhead waits through any outage, since reads go on with the URLs that they have.
+func (h *Hold) renewAhead() {
+	h.signing.Lock()
+	idle := h.asking == nil
+	if idle {
+		h.asking = make(chan struct{})
+	}
+	h.signing.Unlock()
+	if idle {
+		_, err := h.renew(context.Background(), h.sign)
+		if errors.Is(err, ErrClosed) {
+			return
+		}
+	}
+	h.scheduleRenewal()
+}
+
+// stopRenewing is for a hold that this process is done with.
+func (h *held) stopRenewing() {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	h.unattended = true
+	if h.renewTimer != nil {
+		h.renewTimer.Stop()
+	}
+}

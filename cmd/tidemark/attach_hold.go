@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/clock"
+)
+
+// This file finds the hold that attach serves from. The owner of that hold, in
+// the journal, is "attach TARGET ADDRESS", because a VM knows its disk by the address.
+
+func isHold(target string) bool { return strings.HasPrefix(target, "p") && !client.IsName(target) }
+
+// parseOwner returns what an earlier attach was told to serve, and where.
+func parseOwner(owner string) (target, address string) {
+	target, address, _ = strings.Cut(strings.TrimPrefix(owner, "attach "), " ")
+	return target, address
+}
+
+// address is empty if attach makes up a new one, to which no VM can return.
+func (a *attachment) address() (string, error) {
+	if a.socket != "" {
+		return filepath.Abs(a.socket)
+	}
+	if strings.HasSuffix(a.listen, ":0") {
+		return "", nil
+	}
+	return a.listen, nil
+}
+
+// hold prefers the hold that a dead run served at the same address. A name may
+// have moved since, and the VM must get the same bytes as before.
+func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, error) {
+	if isHold(target) {
+		return a.OpenHold(ctx, target)
+	}
+	address, err := a.address()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := a.journalDir(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := a.earlierAt(ctx, dir, address, target)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil && !earlier.Foreign {
+		fmt.Fprintf(os.Stderr, "tidemark: serving again from hold %s, which an earlier attach left\n", earlier.Hold.ID())
+		a.awaited.Store(true)
+		return earlier.Hold, nil
+	}
+	host, err := a.ownHostFor(ctx, "attach "+target+" "+address)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil {
+		return host.PinLayer(ctx, earlier.Hold.Head())
+	}
+	hold, err := pinAs(ctx, host, target)
+	if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
+		// The hold of another address may be another VM's, so this run takes its own.
+		head := a.headLeftOf(ctx, dir, target)
+		if head != "" {
+			return host.PinLayer(ctx, head)
+		}
+	}
+	return hold, err
+}
+
+// earlierAt returns the hold of target that a dead run served at an address, or
+// nil. Unless the hold is foreign, its journal becomes this run's.
+func (a *attachment) earlierAt(ctx context.Context, dir, address, target string) (*client.Kept, error) {
+	paths, err := journalsIn(dir, func(owner string) bool {
+		_, at := parseOwner(owner)
+		return at != "" && at == address
+	})
+	if err != nil {
+		return nil, err
+	}
+	var foreign *client.Kept
+	for _, path := range paths {
+		journal, err := a.openPatiently(ctx, path)
+		if errors.Is(err, client.ErrJournalInUse) {
+			continue // its run lives, as listening will show
+		}
+		if err != nil {
+			return nil, err
+		}
+		kept, err := journal.Recover(ctx, isVM)
+		found := holdOf(kept, target)
+		if err == nil && found != nil && !found.Foreign {
+			a.journal = journal
+			return found, nil
+		}
+		if err := errors.Join(err, journal.Close()); err != nil {
+			return nil, err
+		}
+		foreign = cmp.Or(foreign, found)
+	}
+	return foreign, nil
+}
+
+// openPatiently outwaits a run that is exiting, or a command that only looks at the journal.
+func (a *attachment) openPatiently(ctx context.Context, path string) (*client.Journal, error) {
+	deadline := time.Now().Add(2 * time.Second)
+	for {
+		journal, err := a.OpenJournal(ctx, path)
+		if !errors.Is(err, client.ErrJournalInUse) || time.Now().After(deadline) || !clock.Sleep(ctx, 50*time.Millisecond) {
+			return journal, err
+		}
+	}
+}
+
+// headLeftOf returns the head of a deleted snapshot that a dead run still holds, or "".
+func (a *attachment) headLeftOf(ctx context.Context, dir, target string) string {
+	// After an error here, the caller's own error is the one to report.
+	paths, _ := journalsIn(dir, func(owner string) bool {
+		served, _ := parseOwner(owner)
+		return served == target
+	})
+	for _, path := range paths {
+		kept, _ := a.recoverJournal(ctx, path, isVM)
+		found := holdOf(kept, target)
+		if found != nil {
+			return found.Hold.Head()
+		}
+	}
+	return ""
+}
+
+func holdOf(kept []client.Kept, target string) *client.Kept {
+	for _, k := range kept {
+		served, _ := parseOwner(k.Owner)
+		if k.Hold != nil && (target == served || target == k.Hold.Snapshot() || target == k.Hold.Head()) {
+			return &k
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+// Package proof signs and checks evidence that a hold existed. While a hold's
+// shard is down, such a proof lets any node sign URLs for the hold's chain.
+//
+// A proof protects nothing and grants nothing new. It names objects that its
+// bearer was already allowed to read, and whose keys are never used again.
+package proof
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Life is how long a proof is accepted after the shard last confirmed the hold.
+// It bounds both the outage that a VM can read through, and the time in which a
+// former holder can use an outage to read the chain again.
+const Life = 7 * 24 * time.Hour
+
+// The reasons why a proof is refused.
+var (
+	ErrInvalid = errors.New("the proof is not for this hold, or this node has another key for the first store than its signer")
+	ErrExpired = errors.New("the proof is more than a week old")
+)
+
+// A Signer makes and checks proofs. It is safe for concurrent use.
+type Signer struct {
+	key []byte
+	now func() time.Time
+}
+
+// NewSigner derives its key from the store's secret key. Every node has that
+// without asking a shard, and whoever else has it can sign URLs anyway.
+func NewSigner(storeSecret string, repository ids.Repository, now func() time.Time) *Signer {
+	mac := hmac.New(sha256.New, []byte(storeSecret))
+	mac.Write([]byte("tidemark proof of a hold, version 1, in " + repository))
+	return &Signer{key: mac.Sum(nil), now: now}
+}
+
+// Sign returns a proof of a hold that its shard has just confirmed. It has the
+// time, what determines the objects of each layer, and a MAC that covers the hold's ID too.
+func (s *Signer) Sign(hold ids.Hold, chain []catalog.Entry) []byte {
+	body := make([]byte, 0, 64+12*len(chain))
+	body = binary.AppendVarint(body, s.now().Unix())
+	var previous uint64
+	for _, e := range chain {
+		body = binary.AppendVarint(body, int64(e.ID.Shard))
+		body = binary.AppendVarint(body, int64(e.ID.Serial-previous))
+		body = binary.AppendVarint(body, e.Spec.Size)
+		body = binary.AppendVarint(body, int64(e.Spec.PartShift))
+		previous = e.ID.Serial
+	}
+	return append(body, s.mac(hold, body)...)
+}
+
+func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
+	mac := hmac.New(sha256.New, s.key)
+	mac.Write([]byte(hold.String() + " "))
+	mac.Write(body)
+	return mac.Sum(nil)
+}
+
+// Check returns the chain that a proof was signed for, without its kinds and checksums.
+func (s *Signer) Check(hold ids.Hold, proof []byte) ([]catalog.Entry, error) {
+	size := len(proof) - sha256.Size
+	if size < 1 || !hmac.Equal(proof[size:], s.mac(hold, proof[:size])) {
+		return nil, ErrInvalid
+	}
+	var numbers []int64
+	for body := proof[:size]; len(body) > 0; {
+		number, n := binary.Varint(body)
+		if n <= 0 {
+			return nil, ErrInvalid
+		}
+		numbers = append(numbers, number)
+		body = body[n:]
+	}
+	// A signer whose clock was far ahead must not have made a proof that lasts for ever.
+	if s.now().Sub(time.Unix(numbers[0], 0)).Abs() > Life {
+		return nil, ErrExpired
+	}
+	var chain []catalog.Entry
+	var serial uint64
+	for fields := numbers[1:]; len(fields) >= 4; fields = fields[4:] {
+		serial += uint64(fields[1])
+		chain = append(chain, catalog.Entry{
+			ID:   ids.Layer{Shard: ids.Shard(fields[0]), Serial: serial},
+			Spec: catalog.Spec{Size: fields[2], PartShift: uint8(fields[3])},
+		})
+	}
+	return chain, nil
+}

@@ -1,0 +1,43 @@
+package proof
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+func TestAProofIsGoodForOneHoldAndOneWeek(t *testing.T) {
+	now := time.Now()
+	clock := func() time.Time { return now }
+	hold := ids.Hold{Shard: 1, Holder: 2, Serial: 3}
+	chain := []catalog.Entry{
+		{ID: ids.Layer{Shard: 7, Serial: 1 << 63}, Spec: catalog.Spec{Size: 1 << 40, PartShift: 23}},
+		{ID: ids.Layer{Shard: 1, Serial: 5}},
+	}
+	proof := NewSigner("secret", "r", clock).Sign(hold, chain)
+	other := NewSigner("secret", "r", clock)
+	got, err := other.Check(hold, proof)
+	if err != nil || !slices.Equal(got, chain) {
+		t.Fatalf("another node got %v, %v", got, err)
+	}
+	refuses := func(what string, s *Signer, hold ids.Hold, proof []byte, want error) {
+		if _, err := s.Check(hold, proof); err != want {
+			t.Errorf("%s: got %v, want %v", what, err, want)
+		}
+	}
+	refuses("another holder", other, ids.Hold{Shard: 1, Holder: 9, Serial: 3}, proof, ErrInvalid)
+	refuses("another key", NewSigner("guess", "r", clock), hold, proof, ErrInvalid)
+	refuses("another repository", NewSigner("secret", "s", clock), hold, proof, ErrInvalid)
+	for i := range proof {
+		changed := bytes.Clone(proof)
+		changed[i] ^= 1
+		refuses("a changed byte", other, hold, changed, ErrInvalid)
+		refuses("a part", other, hold, proof[:i], ErrInvalid)
+	}
+	now = now.Add(Life + time.Minute)
+	refuses("too old", other, hold, proof, ErrExpired)
+}

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// shardWait is how long a call with a proof waits for the hold's shard. It
+// outlasts a failover, and a VM whose URLs have expired waits this long.
+const shardWait = 1500 * time.Millisecond
+
+// GetHold always asks the hold's shard first, so a proof is of no use to a former
+// holder while that shard is well.
+func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	getHold := via((*Local).GetHold, (*peer).GetHold)
+	if len(req.Proof) == 0 {
+		return getHold.byID(ctx, c, "hold", req.Hold, req)
+	}
+	limited, cancel := context.WithTimeout(ctx, shardWait)
+	defer cancel()
+	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold})
+	if api.ReasonOf(unanswered) != api.Unavailable {
+		return reply, unanswered
+	}
+	reply, err := shard.GetHoldOnProof(c.Store, c.Proofs, req)
+	if err != nil {
+		// The shard may yet confirm the hold, so this is not final.
+		return nil, api.Errorf(api.Unavailable, "the hold's shard does not answer, and %v", err)
+	}
+	return reply, nil
+}

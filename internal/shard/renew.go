@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// This file gives URLs to holds that exist. Nothing in it makes a hold.
+
+// GetHold returns a hold on a sealed layer, with its chain and fresh URLs.
+func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	f := newForm("get")
+	id := field(f, "hold", req.Hold, ids.ParseHold)
+	if f.err != nil {
+		return nil, f.err
+	}
+	hold, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.SealedHold(id) })
+	if err != nil {
+		return nil, err
+	}
+	if hold.Released {
+		return &api.GetHoldResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
+	}
+	// As in Pin, this fails only if the hold has just ended.
+	view := s.Arbiter.Committed()
+	entries := view.Chain(hold.Layer)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	chain := sealedLayers(entries)
+	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, entries)}
+	return reply, presignGets(s.Store, reply.Chain, chain)
+}
+
+func (s *Shard) renewal(hold ids.Hold, chain []catalog.Entry) *api.Renewal {
+	renewal := &api.Renewal{AfterMs: store.RenewAfter.Milliseconds()}
+	if s.Proofs != nil {
+		renewal.Proof = s.Proofs.Sign(hold, chain)
+	}
+	return renewal
+}
+
+// GetHoldOnProof stands in for GetHold on any node while the shard does not
+// answer. It returns the same proof, because only the shard may make a newer one.
+func GetHoldOnProof(objects Store, proofs *proof.Signer, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	id, err := ids.ParseHold(req.Hold)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := proofs.Check(id, req.Proof)
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.GetHoldResponse{
+		Hold:        &api.Hold{Id: req.Hold},
+		Renewal:     &api.Renewal{AfterMs: store.RenewAfter.Milliseconds(), Proof: req.Proof},
+		Unconfirmed: true,
+	}
+	for _, e := range entries {
+		reply.Chain = append(reply.Chain, &api.Layer{Id: e.ID.String()})
+	}
+	return reply, presignGets(objects, reply.Chain, sealedLayers(entries))
+}
+
+// renewUploads answers an AddLayers that names the hold which it was granted.
+func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add catalog.Add) (*api.AddLayersResponse, error) {
+	f := newForm("add")
+	id := field(f, "hold", req.Hold, ids.ParseHold)
+	if f.err != nil {
+		return nil, f.err
+	}
+	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddedUnder(id, add) })
+	if err != nil {
+		return nil, err
+	}
+	if added.Hold.Released {
+		return &api.AddLayersResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
+	}
+	return s.addedReply(ctx, req, added)
+}
+
+// packedURLs signs a chain's URLs and leaves out what they have in common. It
+// returns nil if any transfer is more than a URL that ends in its signature.
+func (s *Shard) packedURLs(chain []catalog.Entry) (*api.PackedURLs, error) {
+	const signatureDigits = 64
+	p := &api.PackedURLs{Places: make([]uint32, len(chain)), Signatures: make([]byte, 0, len(chain)*signatureDigits/2)}
+	for i, e := range chain {
+		gets, err := s.Store.PresignGet(catalog.Layer{ID: e.ID, Spec: e.Spec, State: catalog.Sealed})
+		if err != nil {
+			return nil, err
+		}
+		if len(gets) != 1 {
+			return nil, nil
+		}
+		get := gets[0]
+		prefix, rest, found := strings.Cut(get.URL, s.Store.Repository().Key(e.ID))
+		if !found || len(rest) < signatureDigits || len(get.Headers) > 0 {
+			return nil, nil
+		}
+		query := rest[:len(rest)-signatureDigits]
+		p.Signatures, err = hex.AppendDecode(p.Signatures, []byte(rest[len(query):]))
+		if err != nil {
+			return nil, nil
+		}
+		place := 0
+		for place < len(p.Prefixes) && (p.Prefixes[place] != prefix || p.Queries[place] != query) {
+			place++
+		}
+		if place == len(p.Prefixes) {
+			p.Prefixes = append(p.Prefixes, prefix)
+			p.Queries = append(p.Queries, query)
+		}
+		p.Places[i] = uint32(place)
+	}
+	return p, nil
+}
+
+// packable reports whether a chain fits the packed forms, which have no room for parts.
+func packable(chain []catalog.Entry) bool {
+	return !slices.ContainsFunc(chain, func(e catalog.Entry) bool { return e.Spec.PartShift != 0 })
+}
