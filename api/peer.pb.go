@@ -362,10 +362,12 @@ func (x *CountShardsResponse) GetShards() uint32 {
 
 // A shard tells shard 0 how it is doing, and hears of all that have lately done the same.
 type ShardLoad struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Layers        int64                  `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
-	Backlog       float64                `protobuf:"fixed64,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Layers  int64                  `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
+	Backlog float64                `protobuf:"fixed64,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// How long ago shard 0 heard this.
+	AgeMs         int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *ShardLoad) GetLayers() int64 {
 func (x *ShardLoad) GetBacklog() float64 {
 	if x != nil {
 		return x.Backlog
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -692,8 +701,10 @@ func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
 type ListHostsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterHolder   uint32                 `protobuf:"varint,1,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AfterHolder uint32                 `protobuf:"varint,1,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
+	// Asks for the nodes' copies instead of shard 0's list. They may lack the newest holders.
+	FromCopy      bool `protobuf:"varint,2,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +744,13 @@ func (x *ListHostsRequest) GetAfterHolder() uint32 {
 		return x.AfterHolder
 	}
 	return 0
+}
+
+func (x *ListHostsRequest) GetFromCopy() bool {
+	if x != nil {
+		return x.FromCopy
+	}
+	return false
 }
 
 type ListHostsResponse struct {
@@ -1923,11 +1941,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\rR\x06shards\"S\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"j\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\x03R\x06layers\x12\x18\n" +
-	"\abacklog\x18\x03 \x01(\x01R\abacklog\"\\\n" +
+	"\abacklog\x18\x03 \x01(\x01R\abacklog\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\"\\\n" +
 	"\x14CompareLoadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
 	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
@@ -1943,9 +1962,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\"\x16\n" +
-	"\x14RefuseHolderResponse\"5\n" +
+	"\x14RefuseHolderResponse\"R\n" +
 	"\x10ListHostsRequest\x12!\n" +
-	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\"=\n" +
+	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
+	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"u\n" +

@@ -22,6 +22,12 @@ tests:
       - {series: 'tidemark_shard_leading{shard="2", instance="a"}', values: 1+0x64 0 1+0x4}
       - {series: 'tidemark_replica_ready{shard="0"}', values: 1+0x70}
       - {series: 'tidemark_replica_ready{shard="1"}', values: 0+0x70}
+      - {series: 'tidemark_node_problem{instance="a", kind="none"}', values: 0+0x70}
+      - {series: 'tidemark_node_problem{instance="a", kind="unreadable_format"}', values: _x10 1+0x60}
+      - {series: 'tidemark_node_problem{instance="b", kind="for_one_scrape"}', values: _x65 1 stale}
+      - {series: 'tidemark_shard_problem{shard="0", kind="none"}', values: 0+0x70}
+      - {series: 'tidemark_shard_problem{shard="1", kind="any"}', values: _x10 1+0x60}
+      - {series: 'tidemark_shard_problem{shard="2", kind="for_one_scrape"}', values: _x65 1 stale}
       - {series: 'tidemark_backup_every_seconds{job="late"}', values: 600+0x70}
       - {series: 'tidemark_backup_timestamp_seconds{job="late"}', values: 0+0x70}
       - {series: 'tidemark_backup_every_seconds{job="on time"}', values: 600+0x70}
@@ -44,3 +50,5 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkShardHasNoLeader", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkBackupIsOld"}'}
+          - {value: 1, labels: '{alertname="TidemarkNodeHasProblem"}'}
+          - {value: 1, labels: '{alertname="TidemarkShardHasProblem", shard="1"}'}

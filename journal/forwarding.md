@@ -43,6 +43,15 @@ are idle, or this shard has 1.3 times its backlog, or twice its layers. Those nu
 A shard that has been silent for 3 s gets nothing, so after that a dead shard no longer stalls adds on the others. While shard 0 is down, every shard keeps its children.
 A shard that will not forward also skips the scan that finds whether a parent is popular, and an add now reads its parent before its turn. Those were a quarter of the arbiter's time.
 
+**That was not true of a new leader.** It took a shard that it had never heard of for a well one, and it never hears of a dead one. So after two nodes
+had died, any shard whose leader had changed sent a fifth of its new chains to the dead shard, for as long as the outage lasted. Now a shard forwards only on
+word that is under 3 s old. Shard 0 passes each load on with its age, where it used to start the 3 s again. A shard whose leader is unfit, or is not serving,
+reports a load that nobody forwards to. In the first 3 s of an epoch a shard asks five times a second until it has heard of all, so a new cluster spreads at once.
+
+The simulation had been living on that bug, because most schedules end before the first exchange. Of 1,500 ordinary schedules, those that pinned a chain across
+shards fell from 67 to 12, and of 1,500 link races from 309 to 67. Loads only steer and may be wrong, so the simulation now tells 95% of new leaders that all shards
+are idle. That gives 76 and 297.
+
 ## What it gave
 
 At 12c5768, twelve machines held 52,000 a second and groups of three a mean of 15,125, which is 3.4 times ([benchmarks](../docs/benchmarks.md#more-machines)). Adds were 5 to 10 ms behind

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +31,7 @@ there is any, it exits with 1.`,
 			return err
 		}
 		r.row("repository " + status.Repository)
-		troubles := append(r.nodeTable(status.Nodes), r.shardTable(status.Shards)...)
+		troubles := append(r.nodeTable(status.Nodes), r.shardTable(status)...)
 		troubles = append(troubles, missingCopies(status)...)
 		if err := r.object(status, nil); err != nil {
 			return err
@@ -71,14 +72,14 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 	return troubles
 }
 
-func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
+func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 	r.row("")
 	r.row("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE")
-	for id, s := range shards {
+	for id, s := range status.Shards {
 		c := s.Collector
 		if c == nil {
 			r.row(id, "no answer", "-", "-", "-", "-", "-", "-", "-")
-			troubles = append(troubles, fmt.Errorf("shard %d: %s", id, s.Error))
+			troubles = append(troubles, fmt.Errorf("shard %d: %s; %s", id, s.Error, adviceForSilentShard(status, id)))
 			continue
 		}
 		troubles = append(troubles, problemsOf(fmt.Sprint("shard ", id), c.Problems)...)
@@ -89,6 +90,30 @@ func (r *remote) shardTable(shards []*api.ShardStatus) (troubles []error) {
 		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
 	}
 	return troubles
+}
+
+// adviceForSilentShard says what to do about a shard that does not answer.
+func adviceForSilentShard(status *api.GetStatusResponse, id int) string {
+	var silent []string
+	for _, n := range status.Nodes {
+		if n.Error != "" {
+			silent = append(silent, n.Url)
+		}
+	}
+	const wait = "if that lasts for more than a few seconds, "
+	effect := "calls for it wait, and the other shards go on"
+	if id == 0 {
+		effect = "calls for it wait, as do new hosts, names and fences, and the other shards go on"
+	}
+	switch leader := status.Shards[id].Leader; {
+	case leader != "" && !slices.Contains(silent, leader):
+		return effect + "; " + wait + "read the log of " + leader + ", which should lead it"
+	case status.Copies == 0: // the engine keeps no replicas on the nodes
+		return effect + "; " + wait + "check that the nodes reach PostgreSQL's primary"
+	case len(silent) > 0:
+		return effect + "; start or reconnect " + strings.Join(silent, " and ") + `, and if they are gone for good, follow "A majority is lost" in docs/operations.md`
+	}
+	return effect + "; " + wait + "see what its replicas wait for, above, and check that the nodes reach each other"
 }
 
 func problemsOf(owner string, problems []*api.Problem) (troubles []error) {

@@ -50,6 +50,11 @@ func New(catalog Catalog, bucket Bucket, dir string, log *slog.Logger) *Guard {
 // want of the list. Run reports a failure.
 func (g *Guard) Start(ctx context.Context) { _, _ = g.revoked.refresh(ctx) }
 
+// KnownHosts answers ListHosts from this node's copy.
+func (g *Guard) KnownHosts(afterHolder uint32) *api.ListHostsResponse {
+	return g.hosts.page(afterHolder)
+}
+
 // Vet says why another node is not to be called.
 func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
 

@@ -37,15 +37,14 @@ func (tx *Tx) place(token ids.Token, parent Layer) ids.Shard {
 	return to
 }
 
+// worthForwarding needs recent word that the other shard is well. A forward is
+// recorded under its token, so a request that is sent to a dead shard waits for it.
 func (tx *Tx) worthForwarding(to ids.Shard) bool {
-	here := tx.OwnLoad()
 	there, known := tx.State.memo.loads[to]
-	switch {
-	case !known:
-		return true
-	case !tx.fresh(there):
+	if !known || !tx.fresh(there) {
 		return false
 	}
+	here := tx.OwnLoad()
 	return max(here.Backlog, there.Backlog) < idle || here.Backlog > busier*there.Backlog || here.Layers > bigger*there.Layers
 }
 
@@ -62,6 +61,13 @@ type ShardLoad struct {
 	Shard   ids.Shard
 	Layers  int64
 	Backlog float64
+	// Age is how many milliseconds ago the shard said this.
+	Age int64
+}
+
+// Unwell returns the load that a shard reports so that nothing is forwarded to it.
+func Unwell(shard ids.Shard) ShardLoad {
+	return ShardLoad{Shard: shard, Layers: math.MaxInt64 / bigger, Backlog: math.MaxFloat32}
 }
 
 type heardLoad struct {
@@ -73,20 +79,28 @@ func (tx *Tx) fresh(l heardLoad) bool { return tx.env.Uptime-l.at < loadLife }
 
 // OwnLoad returns this shard's load.
 func (tx *Tx) OwnLoad() ShardLoad {
-	if tx.State.Recovery.Unsettled() { // so that nothing is forwarded to it
-		return ShardLoad{tx.shard, math.MaxInt64 / bigger, math.MaxFloat32}
+	if tx.State.Recovery.Unsettled() {
+		return Unwell(tx.shard)
 	}
-	return ShardLoad{tx.shard, tx.State.Counts.Layers, tx.env.Backlog}
+	return ShardLoad{Shard: tx.shard, Layers: tx.State.Counts.Layers, Backlog: tx.env.Backlog}
 }
 
 // HearLoad notes a shard's load, for this epoch.
-func (tx *Tx) HearLoad(l ShardLoad) { tx.State.memo.loads[l.Shard] = heardLoad{l, tx.env.Uptime} }
+func (tx *Tx) HearLoad(l ShardLoad) {
+	tx.State.memo.loads[l.Shard] = heardLoad{l, tx.env.Uptime - l.Age}
+}
+
+// AwaitsLoads reports whether the epoch is young, and some shard has yet to be heard of.
+func (tx *Tx) AwaitsLoads() bool {
+	return tx.env.Uptime < loadLife && len(tx.Loads()) < tx.State.Shards
+}
 
 // Loads returns the loads that were heard lately.
 func (tx *Tx) Loads() []ShardLoad {
 	var loads []ShardLoad
 	for shard := range tx.State.Shards {
 		if l, known := tx.State.memo.loads[ids.Shard(shard)]; known && tx.fresh(l) {
+			l.Age = tx.env.Uptime - l.at
 			loads = append(loads, l.ShardLoad)
 		}
 	}

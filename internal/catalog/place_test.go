@@ -14,13 +14,15 @@ func TestABusyShardForwardsOnlyForAReason(t *testing.T) {
 		silence  int64
 		forwards bool
 	}{
-		{"nothing heard yet", 50, nil, 0, true},
-		{"both idle", 1, &ShardLoad{1, 1000, 2}, 0, true},
-		{"the other is busy", 1, &ShardLoad{1, 1000, 50}, 0, false},
-		{"about as busy", 55, &ShardLoad{1, 1000, 50}, 0, false},
-		{"busier", 80, &ShardLoad{1, 1000, 50}, 0, true},
-		{"bigger", 50, &ShardLoad{1, 400, 50}, 0, true},
-		{"the other is silent", 80, &ShardLoad{1, 0, 0}, loadLife, false},
+		{"nothing heard yet", 50, nil, 0, false},
+		{"both idle", 1, &ShardLoad{1, 1000, 2, 0}, 0, true},
+		{"the other is busy", 1, &ShardLoad{1, 1000, 50, 0}, 0, false},
+		{"about as busy", 55, &ShardLoad{1, 1000, 50, 0}, 0, false},
+		{"busier", 80, &ShardLoad{1, 1000, 50, 0}, 0, true},
+		{"bigger", 50, &ShardLoad{1, 400, 50, 0}, 0, true},
+		{"the other is silent", 80, &ShardLoad{1, 0, 0, 0}, loadLife, false},
+		{"the news was old when it came", 80, &ShardLoad{1, 0, 0, loadLife - 1}, 1, false},
+		{"the other is unwell", 80, new(Unwell(1)), 0, false},
 	} {
 		state := State{Shards: 2, Counts: Counts{Layers: 1000}, memo: &memo{loads: map[ids.Shard]heardLoad{}}}
 		if c.there != nil {

@@ -114,6 +114,9 @@ func (s *State) Save(batch *engine.Batch) { batch.Add(engine.Put, in(tableState)
 // NextSerial returns a bound above every serial issued so far.
 func (s *State) NextSerial() uint64 { return s.nextSerial }
 
+// ErrFormat means that the rows were written in a format that this binary does not read.
+var ErrFormat = errors.New("unreadable format")
+
 // State reads the stored state. A new shard has the zero state.
 func (v *View) State() (s State) {
 	data, found := v.raw(in(tableState))
@@ -121,7 +124,7 @@ func (v *View) State() (s State) {
 		return s
 	}
 	if ok := decode(data, &s); !s.readable() {
-		v.fail(fmt.Errorf("the catalog has format %d and this binary reads format %d; run the version that wrote it", s.version, settlingFormat))
+		v.fail(fmt.Errorf("%w: the catalog has format %d and this binary reads format %d; run the version that wrote it", ErrFormat, s.version, settlingFormat))
 	} else if !ok {
 		v.damaged(in(tableState))
 	}

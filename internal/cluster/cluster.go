@@ -133,10 +133,11 @@ type Digest struct {
 // A Report is what a node says about itself.
 type Report struct {
 	URL              string
-	Zone             string `json:",omitempty"`
-	Shards, Replicas int    // from its configuration
-	Full             bool   `json:",omitempty"` // its disk is
-	Stopping         bool   `json:",omitempty"` // it has begun a clean stop
+	Zone             string  `json:",omitempty"`
+	Shards, Replicas int     // from its configuration
+	Full             bool    `json:",omitempty"` // its disk is
+	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
+	Fitness          Fitness `json:",omitzero"`
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members

@@ -17,8 +17,8 @@ const (
 )
 
 // Leaders returns who should lead each shard that has a leader. It starts from
-// today's leaders and moves one only to even out the load, so a balanced
-// cluster stays as it is.
+// today's leaders and moves one only if it is unfit or to even out the load, so a
+// balanced cluster stays as it is.
 //
 // A new leader has nothing cached. So while any shard is busy there is one move
 // at a time, and none until every leader has settled.
@@ -64,14 +64,14 @@ func (v View) seating() seating {
 		s.shards, s.settled = append(s.shards, shard), s.settled && r.Settled
 		s.weight[shard], s.leader[shard], s.fit[shard] = max(r.Load, quietLoad), url, v.fitToLead(shard)
 		s.load[url] += s.weight[shard]
-		if !v.willing(url) && len(s.fit[shard]) > 0 {
+		if len(v.fitterThan(shard, url)) > 0 {
 			leaving = append(leaving, shard)
 		} else if v.CatchingUp(shard) {
 			s.fit[shard] = nil
 		}
 	}
 	for _, shard := range leaving {
-		s.move(handover{shard, slices.MinFunc(s.fit[shard], s.load.compare)})
+		s.move(handover{shard, slices.MinFunc(v.fitterThan(shard, s.leader[shard]), s.load.compare)})
 	}
 	slices.SortStableFunc(s.shards, func(a, b ids.Shard) int { return cmp.Compare(s.weight[a], s.weight[b]) })
 	return s
@@ -88,14 +88,46 @@ func (v View) CatchingUp(shard ids.Shard) bool {
 	return false
 }
 
-func (v View) fitToLead(shard ids.Shard) (urls []string) {
+// fittest returns the ready voters, but for one, that have lately been impaired the
+// least, and how much that is.
+func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
 	for id, url := range v.Members[shard].Voters {
-		if v.replica(shard, id, url).Ready && v.willing(url) {
+		if url == except || !v.replica(shard, id, url).Ready {
+			continue
+		}
+		recent := v.Fitness(url).Recent
+		if len(urls) == 0 || recent < impairment {
+			urls = []string{url}
+			impairment = recent
+		} else if recent == impairment {
 			urls = append(urls, url)
 		}
 	}
 	slices.Sort(urls)
+	return urls, impairment
+}
+
+// fitToLead returns the voters that may be given a shard for the sake of balance.
+func (v View) fitToLead(shard ids.Shard) []string {
+	urls, impairment := v.fittest(shard, "")
+	if impairment != Unimpaired {
+		return nil
+	}
 	return urls
+}
+
+// fitterThan returns the best of the voters that would do a better job than the leader.
+func (v View) fitterThan(shard ids.Shard, leader string) []string {
+	urls, impairment := v.fittest(shard, leader)
+	if impairment >= v.Fitness(leader).Lasting {
+		return nil
+	}
+	return urls
+}
+
+// MustHandOver reports whether a shard's leader is unfit, and a voter is fitter.
+func (v View) MustHandOver(shard ids.Shard, leader string) bool {
+	return len(v.fitterThan(shard, leader)) > 0
 }
 
 type handover struct {
@@ -169,7 +201,7 @@ func (s seating) chain(busy string) (chain []handover) {
 // Successor returns the voter that a leader which must step down should hand
 // over to, or "".
 func (v View) Successor(shard ids.Shard, leader string) string {
-	if fit := slices.DeleteFunc(v.fitToLead(shard), func(url string) bool { return url == leader }); len(fit) > 0 {
+	if fit, _ := v.fittest(shard, leader); len(fit) > 0 {
 		return slices.MinFunc(fit, v.seating().load.compare)
 	}
 	var successor string

@@ -101,6 +101,10 @@ type Engine interface {
 	// that it still has replicas of. A refusal wraps cluster.ErrRefused.
 	SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error)
 
+	// SetFitness says how fit this node is to lead. The engine moves its shards to
+	// fitter nodes if there are any, and gives it none for balance while it is impaired.
+	SetFitness(cluster.Fitness)
+
 	// Trouble returns why nothing should be deleted on a shard that this node
 	// leads, such as replicas that differ, or nil.
 	Trouble(id ids.Shard) error

@@ -93,8 +93,9 @@ func (s sink) gauge(name, help string, value float64) {
 }
 
 // problems sends one gauge for each kind of problem, with how many there are of it.
+// The kind "none" is always 0, so that the metric exists in a healthy cluster too.
 func (s sink) problems(name string, problems []*api.Problem) {
-	counts := map[string]float64{}
+	counts := map[string]float64{"none": 0}
 	for _, p := range problems {
 		counts[p.Kind]++
 	}

@@ -29,6 +29,7 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 		began := time.Now()
 		if err := n.runEpoch(ctx, id, rows); ctx.Err() == nil {
 			n.log.Warn("the epoch has ended", "shard", id, "error", err)
+			n.noteEpochError(id, err)
 		}
 		if rest = min(2*rest+10*time.Millisecond, time.Second); time.Since(began) > time.Second {
 			rest = 0
@@ -61,6 +62,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log,
 		},
 	}
+	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,9 @@ type node struct {
 	engine engine.Engine
 	router *server.Router
 	health health.Registry
+
+	// unreadable is set once the node has met rows in a format that it cannot read.
+	unreadable atomic.Pointer[string]
 
 	// These are nil on a node without authentication.
 	credential *certs.Credential
@@ -83,6 +87,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.reportFitness(ctx) })
 	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
 	group.Go(func() error { return n.serve(ctx, listener, mux) })
 	group.Go(func() error { return n.monitorBuckets(ctx) })
@@ -123,7 +128,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
 		// Enough that a shard's failover does not clog a busy connection. With more,
 		// net/http slows down, and clients open no other (journal/stock-clients.md).
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024},
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: server.MaxStreams},
 		// Close does not reach upgraded connections.
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}

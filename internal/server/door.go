@@ -13,18 +13,15 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-const (
-	// maxCalls bounds the calls in progress, and so the node's memory.
-	maxCalls = 16384
-	// callTimeout ends a call whose client would wait for ever.
-	callTimeout = 20 * time.Second
-)
+// callTimeout ends a call whose client would wait for ever.
+const callTimeout = 20 * time.Second
 
 // A door is what every call comes in by, as an HTTP request or on a trunk. It
 // bounds the number and the length of calls, and times them.
 type door struct {
-	inProgress atomic.Int64
-	latency    *prometheus.HistogramVec
+	inProgress   [classes]atomic.Int64
+	storeStreams streamCounts
+	latency      *prometheus.HistogramVec
 }
 
 func newDoor() *door {
@@ -38,6 +35,7 @@ func newDoor() *door {
 // An origin is the context of a call that came in by the door.
 type origin struct {
 	context.Context
+	class     class
 	fromPeer  bool
 	relayedTo string
 }
@@ -56,12 +54,14 @@ func originOf(ctx context.Context) *origin { return ctx.Value(originKey{}).(*ori
 // admit is a trunk.Wrapper.
 func (d *door) admit(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error) {
 	began := time.Now()
+	class := classOf(procedure)
+	inProgress := d.inProgress[class].Add(1)
 	defer func() {
-		d.inProgress.Add(-1)
+		d.inProgress[class].Add(-1)
 		d.latency.WithLabelValues(path.Base(procedure), string(api.ReasonOf(err))).Observe(time.Since(began).Seconds())
 	}()
-	if d.inProgress.Add(1) > maxCalls {
-		return "", api.Errorf(api.Overloaded, "this node has too many calls in progress; back off and retry with the same token")
+	if inProgress > nodeLimits[class] {
+		return "", class.overloaded("this node")
 	}
 	switch procedure {
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
@@ -71,7 +71,7 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
-	o := &origin{Context: ctx, fromPeer: header.Get(fromHeader) != ""}
+	o := &origin{Context: ctx, class: class, fromPeer: header.Get(fromHeader) != ""}
 	err = call(o)
 	return o.relayedTo, err
 }
@@ -79,6 +79,13 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 func (d *door) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (reply connect.AnyResponse, err error) {
 		leader, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
+			if classIn(ctx) == needsStore {
+				streams := d.storeStreams.add(req.Peer().Addr, 1)
+				defer d.storeStreams.add(req.Peer().Addr, -1)
+				if streams > maxStoreStreams {
+					return needsStore.overloaded("this connection")
+				}
+			}
 			reply, err = next(ctx, req)
 			return err
 		})

@@ -24,6 +24,7 @@ import (
 func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
 	door := newDoor()
+	r.guard = guard
 	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: door.latency, Ask: r.describe}
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))

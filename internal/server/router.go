@@ -32,9 +32,6 @@ const (
 	// relayed again, so stale hints cannot make it go round.
 	fromHeader = access.FromHeader
 
-	// maxShardCalls keeps a hot or stalled shard from using up all of maxCalls.
-	maxShardCalls = maxCalls / 3
-
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
 	leaderWait = 3 * time.Second
@@ -62,9 +59,10 @@ type Router struct {
 	engine     engine.Engine
 	client     *peerClient
 	observer   *insight.Observer // set by Mount
+	guard      *access.Guard     // likewise, if there is one
 
 	local      [ids.MaxShards]atomic.Pointer[Local]
-	inProgress [ids.MaxShards]atomic.Int32
+	inProgress [ids.MaxShards][classes]atomic.Int64
 	listed     atomic.Int32 // shard 0 has listed at least this many
 	peers      sync.Map     // URL → *peer
 }
@@ -119,9 +117,11 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 		return nil, err
 	}
 	id, began := ids.Shard(to), time.Now()
-	defer c.inProgress[id].Add(-1)
-	if c.inProgress[id].Add(1) > maxShardCalls {
-		return nil, shard.Explain(arbiter.ErrOverloaded)
+	class := classIn(ctx)
+	inProgress := c.inProgress[id][class].Add(1)
+	defer c.inProgress[id][class].Add(-1)
+	if inProgress > nodeLimits[class]/shardShare {
+		return nil, class.overloaded("the shard")
 	}
 	// A handover is over in a few milliseconds, and an election takes hundreds.
 	for pause := time.Millisecond; ; pause = min(pause+pause/2, lookAgain) {

@@ -151,6 +151,9 @@ func (c calls) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (
 }
 
 func (c calls) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	if req.FromCopy {
+		return c.copyOfHosts(ctx, req), nil
+	}
 	return via((*Local).ListHosts, (*peer).ListHosts).on(ctx, c, 0, req)
 }
 

@@ -29,14 +29,24 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 // compareLoads tells this shard where it may forward to: which shards have
 // joined after it, and how each is doing.
 func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
-	const rest = time.Second
-	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (catalog.ShardLoad, error) {
-		return tx.OwnLoad(), nil
+	type report struct {
+		load    catalog.ShardLoad
+		waiting bool
+	}
+	rest := time.Second
+	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (report, error) {
+		return report{tx.OwnLoad(), tx.AwaitsLoads()}, nil
 	})
 	if err != nil {
 		return rest, err
 	}
-	all, err := s.Peers.CompareLoads(ctx, loadMessage(own))
+	if own.waiting { // a new leader forwards nothing until it has heard
+		rest = 200 * time.Millisecond
+	}
+	if s.Well != nil && !s.Well() {
+		own.load = catalog.Unwell(s.ID)
+	}
+	all, err := s.Peers.CompareLoads(ctx, loadMessage(own.load))
 	if err != nil || s.ID == 0 { // hearing them again would keep old loads fresh for ever
 		return rest, err
 	}
@@ -49,9 +59,9 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 }
 
 func parseLoad(l *api.ShardLoad) catalog.ShardLoad {
-	return catalog.ShardLoad{Shard: ids.Shard(l.Shard), Layers: l.Layers, Backlog: l.Backlog}
+	return catalog.ShardLoad{Shard: ids.Shard(l.Shard), Layers: l.Layers, Backlog: l.Backlog, Age: l.AgeMs}
 }
 
 func loadMessage(l catalog.ShardLoad) *api.ShardLoad {
-	return &api.ShardLoad{Shard: uint32(l.Shard), Layers: l.Layers, Backlog: l.Backlog}
+	return &api.ShardLoad{Shard: uint32(l.Shard), Layers: l.Layers, Backlog: l.Backlog, AgeMs: l.Age}
 }

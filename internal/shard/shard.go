@@ -34,6 +34,8 @@ type Shard struct {
 	Proofs  *proof.Signer // without it, URLs come with no proof
 	Peers   api.PeerServiceClient
 	Era     uint64 // the engine's count of forced starts
+	// Well reports whether other shards may forward to this one. Nil means that they may.
+	Well func() bool
 }
 
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {

@@ -97,6 +97,11 @@ func (n *node) start() (err error) {
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
 		return err
 	}
+	if w.chance(0.95) {
+		if err := n.assumeOthersAreWell(ctx); err != nil {
+			return err
+		}
+	}
 	w.logf("serves")
 	n.serving = true
 	chores := slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
@@ -107,6 +112,18 @@ func (n *node) start() (err error) {
 		w.spawn(n.name, w.upTo(w.pace), func() { n.repeat(c) })
 	}
 	return nil
+}
+
+// assumeOthersAreWell tells a new leader that every shard is idle, until it hears
+// otherwise. Loads only steer, so they may be wrong. Most schedules are over
+// before the first loads are exchanged, and would otherwise have no links.
+func (n *node) assumeOthersAreWell(ctx context.Context) error {
+	const neverStale = -1 << 40
+	return n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+		for id := range ids.Shard(maxShards) {
+			tx.HearLoad(catalog.ShardLoad{Shard: id, Age: neverStale})
+		}
+	})
 }
 
 // stop ends a node, and has another take over if it was the one to lead.

@@ -87,8 +87,8 @@ func (g *guard) refuse(cause error) error {
 	return fmt.Errorf("%s cannot be used: %v", g.name(), cause)
 }
 
-// checked returns nil once every bucket has passed its check.
-func (l *Layers) checked() error {
+// Checked returns nil once every bucket has passed its check.
+func (l *Layers) Checked() error {
 	for _, g := range l.guards {
 		if err := g.refuse(g.unchecked.err()); err != nil {
 			return err
@@ -103,11 +103,11 @@ func (g *guard) mayRead(key string) error {
 	if strings.HasPrefix(key, ownPrefix) {
 		return nil
 	}
-	return g.layers.checked()
+	return g.layers.Checked()
 }
 
 func (g *guard) mayUpload() error {
-	if err := g.layers.checked(); err != nil {
+	if err := g.layers.Checked(); err != nil {
 		return err
 	}
 	if g.ballast.full.err() != nil {
@@ -118,7 +118,7 @@ func (g *guard) mayUpload() error {
 
 // mayRely says whether the bucket's answer to a condition or a deletion can be trusted.
 func (g *guard) mayRely() error {
-	if err := g.layers.checked(); err != nil {
+	if err := g.layers.Checked(); err != nil {
 		return err
 	}
 	return g.refuse(g.unfit.err())
@@ -143,7 +143,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 		}
 		return ignoreVersioning(g.ballast.notice(create()))
 	case strings.HasPrefix(key, revokedPrefix):
-		if err := g.layers.checked(); err != nil {
+		if err := g.layers.Checked(); err != nil {
 			return err
 		}
 		return ignoreVersioning(g.ballast.withRoom(ctx, create))

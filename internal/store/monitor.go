@@ -73,7 +73,7 @@ func (g *guard) probe(ctx context.Context) error {
 // Unusable returns an error once this node has for some seconds been unable to
 // use a bucket, for a reason that another node may not have: the bucket does not
 // answer or has not passed its check, or the node's clock is so wrong that its
-// URLs would be refused. It does not use the network, and needs Monitor to run.
+// requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
 		cause := cmp.Or(g.wrongClock(clockLimit), g.silent.after(patience), g.unchecked.after(patience))
@@ -263,7 +263,7 @@ func (m *monitor) report() {
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
 	m.problem("store_clock_skew", m.wrongClock(clockWarning),
-		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests and the URLs that it signs.")
+		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests, and its shards go to other nodes.")
 	m.problem("bucket_unchecked", unprobed,
 		"This node writes and deletes nothing until it can probe the bucket. Run tidemark doctor with its config.")
 	m.problem("bucket_foreign", foreign,

@@ -63,7 +63,7 @@ func digest(h hash.Hash, text string) []byte {
 
 // url covers the headers with the signature, so none can be dropped or changed.
 // Names in the query must begin in lower case, to sort after the signature's own.
-func (p *presigner) url(method, key string, query url.Values, headers map[string]string, valid time.Duration) string {
+func (p *presigner) url(now time.Time, method, key string, query url.Values, headers map[string]string, valid time.Duration) string {
 	values := map[string]string{"host": p.host}
 	for name, value := range headers {
 		values[strings.ToLower(name)] = value
@@ -74,7 +74,7 @@ func (p *presigner) url(method, key string, query url.Values, headers map[string
 		lines.WriteString(name + ":" + values[name] + "\n")
 	}
 
-	stamp := time.Now().UTC().Format("20060102T150405Z")
+	stamp := now.UTC().Format("20060102T150405Z")
 	day, path := p.day(stamp[:8]), p.path+escape(key)
 	parameters := "X-Amz-Algorithm=AWS4-HMAC-SHA256&" + day.credential + "&X-Amz-Date=" + stamp +
 		"&X-Amz-Expires=" + strconv.Itoa(int(valid/time.Second)) + "&X-Amz-SignedHeaders=" + strings.Join(names, "%3B")

@@ -3,6 +3,7 @@ package store
 import (
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,4 +53,21 @@ func BenchmarkPresignPut(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+}
+
+func TestAWrongClockSignsByTheStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, err := NewS3(config.Store{URL: "http://store", Bucket: "bucket", AccessKey: "a", SecretKey: "secret"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for offset, correction := range map[time.Duration]time.Duration{time.Minute: 0, 2 * time.Hour: -2 * time.Hour, -2 * time.Hour: 2 * time.Hour} {
+			bucket.(*s3).transport.offset.Store(int64(offset))
+			get, err := bucket.PresignGet("key", time.Hour)
+			want := "X-Amz-Date=" + time.Now().Add(correction).UTC().Format("20060102T150405Z")
+			if err != nil || !strings.Contains(get.URL, want) {
+				t.Errorf("%v ahead of the store: got %s, %v; want %s", offset, get.URL, err, want)
+			}
+		}
+	})
 }

@@ -318,5 +318,5 @@ func (s *s3) presign(method, key string, query url.Values, headers map[string]st
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)
 	}
-	return Transfer{URL: signer.url(method, s.prefix+key, query, headers, valid), Headers: headers}, nil
+	return Transfer{URL: signer.url(s.signingTime(), method, s.prefix+key, query, headers, valid), Headers: headers}, nil
 }

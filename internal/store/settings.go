@@ -73,6 +73,18 @@ func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 
 func (s *s3) ClockOffset() time.Duration { return time.Duration(s.transport.offset.Load()) }
 
+// signingTime is the system's time, unless that is so far from the store's that a
+// URL would be refused. It is then the store's, so that hosts can go on reading
+// until another node leads. A smaller offset is ignored, because a Date header is
+// coarse and may come from a proxy.
+func (s *s3) signingTime() time.Time {
+	offset := s.ClockOffset()
+	if offset.Abs() <= clockLimit {
+		return time.Now()
+	}
+	return time.Now().Add(-offset)
+}
+
 // CheckVersioning accepts suspended versioning beside a rule that removes the old
 // versions, because a bucket that was once versioned can never go back.
 func (s *s3) CheckVersioning(ctx context.Context) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -64,8 +65,9 @@ type Options struct {
 // An Engine is an engine.Engine on a PostgreSQL database.
 type Engine struct {
 	Options
-	pool   *pgxpool.Pool
-	roster atomic.Pointer[roster]
+	pool    *pgxpool.Pool
+	roster  atomic.Pointer[roster]
+	fitness atomic.Pointer[cluster.Fitness]
 }
 
 // Open returns an engine that does not connect until Run.
@@ -81,6 +83,7 @@ func Open(o Options) (*Engine, error) {
 	settings.MaxConns = int32(o.Config.Postgres.Readers)
 	e := &Engine{Options: o}
 	e.roster.Store(&roster{})
+	e.SetFitness(cluster.Fitness{})
 	e.pool, err = pgxpool.NewWithConfig(context.Background(), settings)
 	return e, err
 }
@@ -125,6 +128,9 @@ func hangUp(conn *pgx.Conn) {
 		_ = conn.Close(ctx) // the socket is closed in any case
 	}
 }
+
+// SetFitness implements engine.Engine. The next renewal tells the database.
+func (e *Engine) SetFitness(f cluster.Fitness) { e.fitness.Store(&f) }
 
 // Leader implements engine.Engine.
 func (e *Engine) Leader(id ids.Shard) string { return e.roster.Load().leaders[id] }

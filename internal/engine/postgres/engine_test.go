@@ -214,7 +214,7 @@ func TestLeadersAreSpreadOverTheLiveNodes(t *testing.T) {
 
 	admin := d.connect(d.primary)
 	d.await("a fourth node has taken a share", func() bool {
-		d.exec(admin, `SELECT tidemark.renew('dies', '1 hour')`)
+		d.exec(admin, `SELECT tidemark.renew('dies', '1 hour', 0, 0)`)
 		mu.Lock()
 		defer mu.Unlock()
 		return leads["b"]+leads["c"] == 4

@@ -92,7 +92,8 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	}
 	r := &roster{leaders: map[ids.Shard]string{}}
 	var b pgx.Batch
-	b.Queue(`SELECT tidemark.renew($1, $2)`, e.Config.URL, leaseTerm)
+	fitness := e.fitness.Load()
+	b.Queue(`SELECT tidemark.renew($1, $2, $3, $4)`, e.Config.URL, leaseTerm, int(fitness.Lasting), int(fitness.Recent))
 	b.Queue(`SELECT url, array(SELECT shard FROM tidemark.leases l WHERE l.url = n.url)
 		FROM (SELECT url FROM tidemark.nodes UNION SELECT url FROM tidemark.lost) n ORDER BY url`).
 		Query(func(rows pgx.Rows) error {

@@ -24,9 +24,12 @@ CREATE TABLE IF NOT EXISTS tidemark.shards (
 
 -- Leases only say who should try (I1), so a crash or a failover may lose them.
 CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.nodes (
-    url  text PRIMARY KEY,
-    seen timestamptz NOT NULL,
-    stopping boolean NOT NULL DEFAULT false
+    url      text PRIMARY KEY,
+    seen     timestamptz NOT NULL,
+    stopping boolean NOT NULL DEFAULT false,
+    -- How impaired the node is, as in cluster.Fitness. A fit node has 0 for both.
+    lasting  integer NOT NULL DEFAULT 0,
+    recent   integer NOT NULL DEFAULT 0 CHECK (recent >= lasting)
 );
 CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.leases (
     shard integer PRIMARY KEY,
@@ -96,8 +99,8 @@ BEGIN
 END $$ LANGUAGE plpgsql;
 
 -- Renews a node's leases, and does whatever else is due: silent nodes lose
--- theirs, and shards go to the nodes that have fewest.
-CREATE OR REPLACE FUNCTION tidemark.renew(me text, term interval) RETURNS void AS $$
+-- theirs, unfit ones lose theirs to fitter ones, and fit ones even out their shares.
+CREATE OR REPLACE FUNCTION tidemark.renew(me text, term interval, my_lasting integer, my_recent integer) RETURNS void AS $$
 DECLARE
     idlest record;
     spare  integer;
@@ -110,12 +113,16 @@ BEGIN
         ) INSERT INTO tidemark.lost SELECT url FROM silent ON CONFLICT DO NOTHING;
     END IF;
     DELETE FROM tidemark.lost WHERE url = me;
-    INSERT INTO tidemark.nodes VALUES (me, now()) ON CONFLICT (url) DO UPDATE SET seen = now();
+    INSERT INTO tidemark.nodes (url, seen, lasting, recent) VALUES (me, now(), my_lasting, my_recent)
+        ON CONFLICT (url) DO UPDATE SET seen = now(), lasting = my_lasting, recent = my_recent;
     LOOP
-        SELECT url, count(shard) AS leads INTO idlest
-            FROM tidemark.nodes LEFT JOIN tidemark.leases USING (url) GROUP BY url ORDER BY 2, 1 LIMIT 1;
+        SELECT url, recent, count(shard) AS leads INTO idlest
+            FROM tidemark.nodes LEFT JOIN tidemark.leases USING (url) GROUP BY url ORDER BY recent, leads, url LIMIT 1;
         SELECT min(id) INTO spare FROM tidemark.shards WHERE id NOT IN (SELECT shard FROM tidemark.leases);
         IF spare IS NULL THEN
+            SELECT min(shard) INTO spare FROM tidemark.leases JOIN tidemark.nodes USING (url) WHERE lasting > idlest.recent;
+        END IF;
+        IF spare IS NULL AND idlest.recent = 0 THEN
             SELECT max(shard) INTO spare FROM tidemark.leases
                 GROUP BY url HAVING count(*) >= idlest.leads + 2 ORDER BY count(*) DESC LIMIT 1;
         END IF;

@@ -78,6 +78,7 @@ type Engine struct {
 
 	mu      sync.Mutex
 	keepers map[ids.Shard]*keeper
+	fitness cluster.Fitness
 }
 
 var _ engine.Engine = (*Engine)(nil)
@@ -191,6 +192,7 @@ func (e *Engine) report() cluster.Report {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	report.Fitness = e.fitness
 	for shard, k := range e.keepers {
 		if status := k.status(); status.ID != 0 {
 			report.Hosted[shard] = status
@@ -224,6 +226,17 @@ func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 	ctx, cancel := context.WithTimeout(ctx, leavePatience)
 	defer cancel()
 	return e.peers.Poll(ctx).StoppedBy(e.self.URL)
+}
+
+// SetFitness implements engine.Engine.
+func (e *Engine) SetFitness(f cluster.Fitness) {
+	e.mu.Lock()
+	old := e.fitness
+	e.fitness = f
+	e.mu.Unlock()
+	if f.Lasting != old.Lasting || f.Recent != old.Recent {
+		e.peers.Announce()
+	}
 }
 
 // Leader implements engine.Engine.

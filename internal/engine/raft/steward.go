@@ -21,6 +21,7 @@ const (
 	// A handover that fails holds up commits for an election timeout, so one
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
+	unfitRetry   = 3 * time.Second
 	resignRetry  = time.Second
 	// An heir has answered a heartbeat this recently. Gossip takes seconds to
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
@@ -55,6 +56,9 @@ func (st *steward) work(view cluster.View) {
 		return
 	}
 	st.planned = time.Now()
+	if view.MustHandOver(st.k.shard, self) && st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why) {
+		return
+	}
 	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
 	switch {
 	case changing && change.URL == self:
@@ -62,7 +66,7 @@ func (st *steward) work(view cluster.View) {
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:
-		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, reasonToMove(view.Nodes[self])) {
+		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, "balance") {
 			return
 		}
 	}
@@ -70,16 +74,6 @@ func (st *steward) work(view cluster.View) {
 		st.digested = time.Now()
 		_, _ = s.do(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // the next one makes up for it
 	}
-}
-
-func reasonToMove(self cluster.Node) string {
-	switch {
-	case self.Full:
-		return "the disk is nearly full"
-	case self.Duty != cluster.InService:
-		return "the node is leaving"
-	}
-	return "balance"
 }
 
 // handOver asks another voter to lead, unless this term's last try was recent.

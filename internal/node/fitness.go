@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const fitnessInterval = 250 * time.Millisecond
+
+// reportFitness keeps the engine told of how fit this node is to lead, until ctx ends.
+func (n *node) reportFitness(ctx context.Context) error {
+	var history cluster.FitnessHistory
+	var last cluster.Fitness
+	for going := true; going; going = clock.Sleep(ctx, fitnessInterval) {
+		impairment, why := n.impairment()
+		fitness := history.Observe(time.Now(), impairment, why)
+		if n.layers.Checked() != nil { // it keeps what it leads, but gets no more until it has reached the store
+			fitness.Recent = max(fitness.Recent, cluster.NoStore)
+		}
+		unreadable := n.unreadable.Load()
+		if unreadable != nil {
+			fitness = fitness.AtLeast(cluster.NoService, *unreadable)
+		}
+		n.engine.SetFitness(fitness)
+		if fitness.Lasting > last.Lasting {
+			n.log.Warn("this node is unfit to lead, and hands its shards to any node that is fitter", "why", fitness.Why)
+		} else if fitness.Lasting == cluster.Unimpaired && last.Lasting != cluster.Unimpaired {
+			n.log.Info("this node is fit to lead again")
+		}
+		last = fitness
+	}
+	return nil
+}
+
+// impairment returns the worst of the faults that may come and go. A new kind of
+// them needs only a line here.
+func (n *node) impairment() (cluster.Impairment, string) {
+	if err := n.layers.Unusable(); err != nil {
+		return cluster.NoStore, err.Error()
+	}
+	return cluster.Unimpaired, ""
+}
+
+// fitToLead reports whether nothing impairs this node at the moment.
+func (n *node) fitToLead() bool {
+	impairment, _ := n.impairment()
+	return impairment == cluster.Unimpaired
+}
+
+// noteEpochError looks at why an epoch has ended. A format that this binary cannot
+// read makes the node unfit until it restarts, since only another binary can help.
+func (n *node) noteEpochError(id ids.Shard, err error) {
+	if !errors.Is(err, catalog.ErrFormat) {
+		return
+	}
+	what := fmt.Sprintf("it cannot lead shard %d: %v", id, err)
+	n.unreadable.Store(&what)
+	n.health.Set(fmt.Sprint("format of shard ", id), health.Problem{
+		Kind: "unreadable_format", What: what,
+		Advice: "restart this node with that version; until then it hands its shards to other nodes",
+	})
+}

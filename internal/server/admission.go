@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A class is a kind of call that has limits of its own. Calls that wait for the
+// store pile up when it is slow, and must leave room for pins and releases.
+type class int
+
+const (
+	catalogOnly class = iota
+	needsStore
+	classes // how many there are
+)
+
+const (
+	// maxCalls bounds the calls in progress that need only the catalog, and
+	// maxStoreCalls the others. Together they bound the node's memory.
+	maxCalls      = 16384
+	maxStoreCalls = 8192
+
+	// One shard gets a third of each, so that a hot or stalled one leaves room for
+	// the rest. Its calls to the store then also fit into its arbiter's queue with
+	// room to spare, should the store answer them all at once.
+	shardShare = 3
+
+	// MaxStreams is how many calls an HTTP/2 connection carries at once. A client
+	// queues any more, so calls that wait for the store may take only part of them.
+	MaxStreams      = 1024
+	maxStoreStreams = MaxStreams * 3 / 4
+)
+
+var nodeLimits = [classes]int64{catalogOnly: maxCalls, needsStore: maxStoreCalls}
+
+func classOf(procedure string) class {
+	switch procedure {
+	case api.RepositoryServicePublishProcedure, api.RepositoryServiceSealProcedure,
+		api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure,
+		api.RepositoryServiceRegisterHostProcedure:
+		return needsStore
+	}
+	return catalogOnly
+}
+
+// classIn returns the class of the call on whose behalf ctx works.
+func classIn(ctx context.Context) class {
+	if o, ok := ctx.Value(originKey{}).(*origin); ok {
+		return o.class
+	}
+	return catalogOnly // the node's own background work
+}
+
+func (c class) overloaded(what string) error {
+	if c == needsStore {
+		return api.Errorf(api.Overloaded, "%s has too many calls that wait for the store; back off and retry with the same token", what)
+	}
+	return api.Errorf(api.Overloaded, "%s has too many calls in progress; back off and retry with the same token", what)
+}
+
+// streamCounts counts calls by the address of their connection.
+type streamCounts struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+// add returns the new count.
+func (s *streamCounts) add(address string, n int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	count := s.counts[address] + n
+	if count == 0 {
+		delete(s.counts, address)
+	} else {
+		s.counts[address] = count
+	}
+	return count
+}

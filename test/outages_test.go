@@ -1,0 +1,290 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/trunk"
+)
+
+// A storeProxy is one node's way to the store. It can fail, or show another time.
+type storeProxy struct {
+	down atomic.Bool
+	skew atomic.Int64
+}
+
+func (p *storeProxy) start(t *testing.T, store string) (proxyURL string) {
+	target, err := url.Parse(store)
+	check(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(resp *http.Response) error {
+		resp.Header.Set("Date", time.Now().Add(time.Duration(p.skew.Load())).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		byHost := req.URL.Query().Has("X-Amz-Signature")
+		if p.down.Load() && !byHost {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(w, req)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// startWithProxies returns a cluster of three nodes, each of which leads one shard.
+func startWithProxies(t *testing.T, engine string) (*world, *[3]storeProxy) {
+	var proxies [3]storeProxy
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: engine, Configure: func(i int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores[0].URL = proxies[i].start(t, c.Stores[0].URL)
+	}}))
+	for _, node := range w.cluster.Nodes() {
+		w.waitUntilItLeads(node)
+	}
+	return w, &proxies
+}
+
+func (w *world) waitUntilItLeads(node *local.Process) {
+	eventually(w, node.Name+" leads a shard", func() bool { return slices.Contains(w.topology().Leaders, node.URL) })
+}
+
+func (w *world) waitUntilOnlyItLeads(node *local.Process) {
+	eventually(w, node.Name+" leads every shard", func() bool {
+		return !slices.ContainsFunc(w.topology().Leaders, func(leader string) bool { return leader != node.URL })
+	})
+}
+
+// Under load, one node loses its way to the store, and another sees a store whose
+// clock is far away. The third must take their shards, and keep them meanwhile.
+func TestALeaderWithoutTheStoreHandsOver(t *testing.T) {
+	t.Parallel()
+	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			w, proxies := startWithProxies(t, engine)
+			nodes := w.cluster.Nodes()
+			var l load
+			stop := l.start(w, w.publishOnEveryShard())
+			proxies[0].down.Store(true)
+			proxies[1].skew.Store(int64(-14*time.Minute - 30*time.Second))
+			w.waitUntilOnlyItLeads(nodes[2])
+			w.waitForStatus(1, "node "+nodes[0].URL+": store 1", "Check the store", "node "+nodes[1].URL+": store 1", "Set the clock")
+			l.waitForProgress(w, "on the one fit node")
+			for range 30 {
+				time.Sleep(100 * time.Millisecond)
+				leaders := w.topology().Leaders
+				w.expect(!slices.Contains(leaders, nodes[0].URL) && !slices.Contains(leaders, nodes[1].URL), leaders)
+			}
+			w.expect(w.metrics()["tidemark_node_problem"] >= 2, "the alert has nothing to fire on")
+
+			proxies[0].down.Store(false)
+			w.waitUntilItLeads(nodes[0])
+			l.waitForProgress(w, "with the store back")
+			stop()
+			for _, s := range l.kept[max(0, len(l.kept)-100):] {
+				w.restore(s)
+			}
+		})
+	}
+}
+
+// The nodes lose the store one after another, and get it back in the same way.
+func TestLeadersStayWhileTheStoreIsDownForAll(t *testing.T) {
+	t.Parallel()
+	w, proxies := startWithProxies(t, config.EngineRaft)
+	bases := w.publishOnEveryShard()
+	pinFor := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			for _, base := range bases {
+				w.check(w.pin(base.Id).Release(w.ctx))
+			}
+		}
+	}
+	for i := range proxies {
+		proxies[i].down.Store(true)
+		pinFor(time.Second)
+	}
+	for _, node := range w.cluster.Nodes() {
+		eventually(w, node.Name+" is unfit", func() bool {
+			pinFor(100 * time.Millisecond)
+			return strings.Contains(w.logOf(node), "unfit to lead")
+		})
+	}
+	for i := range proxies {
+		proxies[i].down.Store(false)
+		pinFor(time.Second)
+	}
+	w.waitForStatus(0)
+	for _, node := range w.cluster.Nodes() {
+		// An election may move a leader on a busy machine, so look for the reason.
+		for line := range strings.Lines(w.logOf(node)) {
+			w.expect(!strings.Contains(line, "handing over") || !strings.Contains(line, "store"), line)
+		}
+	}
+}
+
+func (w *world) logOf(p *local.Process) string {
+	text, err := os.ReadFile(p.Log)
+	w.check(err)
+	return string(text)
+}
+
+// More publishes than a shard admits wait for a frozen store. Pins and releases are
+// made beside them on the same connection, with no retry, and none may be refused.
+func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	base := w.publish("", 1)
+	draft := w.add("", randomLayers(1)...)
+	leader := w.leadingNode(0)
+	relay := w.cluster.Nodes()[(slices.Index(w.cluster.Nodes(), leader)+1)%3]
+	w.cluster.Stores()[0].Freeze()
+	defer w.cluster.Stores()[0].Thaw()
+
+	var h2 http.Protocols
+	h2.SetUnencryptedHTTP2(true)
+	oneConnection := &http.Transport{Protocols: &h2}
+	defer oneConnection.CloseIdleConnections()
+	toLeader := trunk.NewClient(leader.URL, http.DefaultClient)
+	defer toLeader.Close()
+	toRelay := trunk.NewClient(relay.URL, http.DefaultClient)
+	defer toRelay.Close()
+	for _, route := range []struct {
+		name      string
+		service   api.RepositoryServiceClient
+		publishes int
+	}{
+		{"one HTTP/2 connection", api.NewRepositoryServiceClient(&http.Client{Transport: oneConnection}, leader.URL), 1000},
+		{"a trunk to the leader", toLeader, 6000},
+		{"a trunk to another node", toRelay, 6000},
+	} {
+		pinAndRelease := func() {
+			for range 50 {
+				pinned, err := route.service.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}})
+				if err == nil {
+					_, err = route.service.Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+				}
+				if err != nil {
+					t.Fatalf("on %s: %v", route.name, err)
+				}
+			}
+		}
+		pinAndRelease() // this also gives the trunks time to connect
+		stop := w.floodWithPublishes(route.service, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Layers()[0].Id}, route.publishes)
+		pinAndRelease()
+		stop()
+	}
+}
+
+// floodWithPublishes keeps n publishes under way, and returns once the node refuses some.
+func (w *world) floodWithPublishes(service api.RepositoryServiceClient, req *api.PublishRequest, n int) (stop func()) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	var refused atomic.Bool
+	var wg sync.WaitGroup
+	for range n {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := service.Publish(ctx, req); api.ReasonOf(err) == api.Overloaded {
+					refused.Store(true)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		wg.Wait()
+	}
+	w.Cleanup(stop)
+	eventually(w, "publishes are refused", refused.Load)
+	return stop
+}
+
+// Shard 0 loses its majority for good, in a cluster with credentials. A node that
+// then restarts knows no holder, and its shard's new leader has heard of no load.
+func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) { c.CacheMiB = 32 }}))
+	worker := w.issue(certs.Order{Role: certs.Host, Name: "worker"})
+	eventually(w, "a holder is at home on shard 1", func() bool {
+		var err error
+		w.host, err = worker.sdk.Register(w.ctx, "worker/"+token(), "1")
+		w.check(err)
+		return shardOf(w.host.ID()) == 1
+	})
+	base := w.publishOnShard(1)
+	pinOn := func(node *local.Process) {
+		service := api.NewRepositoryServiceClient(worker.http, node.URL)
+		req := &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}}
+		eventually(w, node.Name+" grants a pin", func() bool {
+			_, err := service.Pin(w.ctx, req)
+			return err == nil
+		})
+	}
+	for _, node := range w.cluster.Nodes() {
+		pinOn(node)
+	}
+
+	survivors := w.stopOnlyShardZero()
+	w.waitForStatus(1, "shard 0: ", "start or reconnect", "A majority is lost")
+	for _, node := range survivors {
+		node.Kill()
+		w.restart(node) // this waits for /readyz
+		pinOn(node)
+	}
+	for range 30 {
+		draft, err := w.host.AddLayers(w.within(patience/4), "", randomLayers(1)...)
+		w.check(err)
+		w.check(draft.Release(w.ctx))
+	}
+}
+
+func (w *world) publishOnShard(shard int) (s saved) {
+	eventually(w, "the shard has a new root", func() bool {
+		s = w.publish("", 1)
+		return shardOf(s.Id) == shard
+	})
+	return s
+}
+
+// stopOnlyShardZero kills two voters of shard 0 that have no replica of shard 1,
+// and returns the other nodes.
+func (w *world) stopOnlyShardZero() (survivors []*local.Process) {
+	admin := w.issue(certs.Order{Role: certs.Admin, Name: "root"})
+	_, text := w.ask(admin.http, "GET", w.cluster.Nodes()[0].URL+"/cluster/status", "")
+	var status raft.Status
+	w.check(json.Unmarshal([]byte(text), &status))
+	for _, node := range w.cluster.Nodes() {
+		if status.Members[0].At(node.URL) != 0 && status.Members[1].At(node.URL) == 0 {
+			node.Kill()
+		} else {
+			survivors = append(survivors, node)
+		}
+	}
+	if len(survivors) != 3 {
+		w.Fatalf("the shards should share one node, and are placed like this: %v", status.Members)
+	}
+	return survivors
+}
