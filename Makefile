@@ -64,7 +64,7 @@ bench-peers: build system-packages ## Measure PEERS (both engines and plain Post
 	bin/peers $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(PEERS)
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
-	go test $(if $(V),-v) -timeout 0 ./model $(if $(LARGE),-large)
+	go test $(if $(V),-v) -timeout 0 ./model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore

@@ -35,8 +35,12 @@ func (s *core) referenced(i int) bool {
 	if i+1 == depth {
 		return false
 	}
-	c := s.l[i+1]
-	return c.state == open || c.state == sealed || c.state == condemned && !c.stray && !is("parentEarly")
+	return s.usable(i + 1) // a condemned child does not keep its parent
+}
+
+// hasDyingChild reports whether the deletion of a layer's child has yet to be confirmed.
+func (s *core) hasDyingChild(i int) bool {
+	return i+1 < depth && s.l[i+1].state == condemned && !s.l[i+1].stray
 }
 
 func (s *core) usable(i int) bool { return s.l[i].state == open || s.l[i].state == sealed }
@@ -53,7 +57,7 @@ func (s *core) check() string {
 		}
 	}
 	for i := 1; i < depth; i++ {
-		if c := s.l[i]; c.state >= open && c.state <= condemned && !c.stray && !s.usable(i-1) {
+		if s.usable(i) && !s.usable(i-1) || s.hasDyingChild(i-1) && s.l[i-1].deleting && !s.usable(i-1) {
 			return "not leaves-first"
 		}
 	}
@@ -101,7 +105,7 @@ func (s core) requests(do, commit step[core]) {
 			switch {
 			case s.fenced && tokenAge[t] == 1 && !is("fenceDoesNotRefuse"):
 				out = refusedFenced
-			case t >= 2 && is("uncondemn") && s.l[named].state == condemned && s.l[named].wasSealed:
+			case t >= 2 && is("uncondemn") && s.l[named].state == condemned && s.l[named].wasSealed && s.usable(named-1):
 				n.l[named].state = sealed
 			case named >= 0 && !s.usable(named):
 				out = refusedCondemned
@@ -184,7 +188,8 @@ func (s core) layerEvents(do, commit step[core]) {
 			n.l[i].state, n.l[i].checked = condemned, l.checked && is("sealBlind")
 			commit("condemn", i, true, n, "")
 		}
-		if n = s; l.state == condemned || is("adoptOutsideArbiter") && l.state == open && l.object {
+		childless := !s.hasDyingChild(i) || is("parentEarly")
+		if n = s; l.state == condemned && childless || is("adoptOutsideArbiter") && l.state == open && l.object {
 			n.l[i].deleting = true
 			do("sendDELETE", i, true, n, "")
 		}

@@ -43,6 +43,8 @@ func Check(model, changed string) Result {
 		return explore(horizon{lag: window}, horizonNext, horizonClean)
 	case "refence":
 		return explore(newRefence(), refenceNext, refenceClean)
+	case "serial":
+		return explore(newSerial(), serialNext, serialClean)
 	case "block":
 		return explore(newBlock(), blockNext, blockClean)
 	}

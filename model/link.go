@@ -31,9 +31,10 @@ type link struct {
 	r                                [2]request
 }
 
-func (s *link) children(k int) bool {
+// hasChild reports whether link k has a child in some state.
+func (s *link) hasChild(k int, state uint8) bool {
 	for _, r := range s.r {
-		if int(r.via) == k && (r.child == open || r.child == condemned && !is("linkIgnoresCondemnedChild")) {
+		if int(r.via) == k && r.child == state {
 			return true
 		}
 	}
@@ -176,12 +177,14 @@ func (s link) links(do step[link]) {
 			n.k[k].state = live
 			do("linkLive", k, true, n, "")
 		}
-		if n = s; (l.state == pending || l.state == live) && !s.children(k) {
+		if n = s; (l.state == pending || l.state == live) && !s.hasChild(k, open) {
 			n.k[k].state = dying
 			do("condemnLink", k, true, n, "")
 		}
 		// Settling repeats the pin until it has an answer, then releases that hold.
-		if n = s; l.state == dying && (l.pinOK || is("releaseWithoutTombstone")) {
+		// It waits until the deletions of the link's children are confirmed.
+		childless := !s.hasChild(k, condemned) || is("linkIgnoresCondemnedChild")
+		if n = s; l.state == dying && childless && (l.pinOK || is("releaseWithoutTombstone")) {
 			n.k[k].release = true
 			do("sendRelease", k, true, n, "")
 		}

@@ -13,15 +13,23 @@ type chainRows struct {
 	link          uint8
 	token         tokens
 	paused, chore bool
+	// Marks: the layer's object is missing, or the link's pin was answered "missing".
+	layerMarked, linkMarked bool
 	// The records of the next shard's pins. A spent token has expired or been released.
 	held, spent, refused tokens
 }
 
 // A pinAnswer is on its way to a pass that must act on it.
 type pinAnswer struct {
-	token      tokens
-	parentGone bool
+	token tokens
+	says  uint8
 }
+
+const (
+	tokenSpent = iota
+	parentMissing
+	parentWhole
+)
 
 type chainShard struct {
 	chainRows
@@ -42,13 +50,14 @@ type relink struct {
 	forces   forces[chainRows]
 	on       [3]chainShard
 	expiries uint8 // still to come
+	patient  bool  // the operator accepts a loss only when every shard has settled
 	doubt    bool  // a force has lost or revived part of the chain
 }
 
 const (
 	brokenPromise = "a kept reference was dropped"
 	lostBytes     = "protected bytes missing"
-	notWhole      = "settled with a broken chain"
+	notWhole      = "settled with a broken chain that has no mark"
 )
 
 // newRelink starts with nothing.
@@ -70,6 +79,12 @@ func (s relink) built(layers int) relink {
 	return s
 }
 
+// patiently keeps a shape small, by having the operator wait before accepting a loss.
+func (s relink) patiently() relink {
+	s.patient = true
+	return s
+}
+
 // emptied makes the first force lose everything.
 func (s relink) emptied() relink {
 	s.forces.copy(0, chainRows{})
@@ -78,7 +93,17 @@ func (s relink) emptied() relink {
 
 func (o *chainRows) usable() bool { return o.layer == open || o.layer == sealed }
 func (o *chainRows) linked() bool { return o.link == pending || o.link == live }
+func (o *chainRows) marked() bool { return o.layerMarked || o.linkMarked }
 func (o *chainRows) hasRow() bool { return o.usable() || o.layer == condemned }
+
+// whole is what a link's pin is told. An acceptance removes the marks before the
+// passes have dropped the holds, so the lack of a mark is not enough.
+func (o *chainRows) whole() bool {
+	dropped := !o.usable() || o.link == dying
+	// This rule would hide the faults of the last two variants, so they lack it too.
+	unnoticed := is("droppedIsWhole") || is("linkHoldsStay") || is("dropIsNoChange")
+	return !o.marked() && (!dropped || unnoticed)
+}
 
 func (o *chainShard) newToken() {
 	if o.token, o.revived, o.pinned = o.issued+1, false, 0; o.token == 0 {
@@ -110,7 +135,7 @@ func (s *relink) violation() string {
 			return lostBytes
 		case o.owed && !(o.ref && rows):
 			return brokenPromise
-		case o.ref && s.settled() && !(rows && (bytes || o.layer == open)):
+		case o.ref && s.settled() && !o.marked() && !(rows && (bytes || o.layer == open)):
 			return notWhole
 		}
 		rows = rows && o.layer == sealed
@@ -168,7 +193,7 @@ func (s *relink) grant(i int) {
 // layerSteps are those of hosts, the collector and the operator.
 func (s *relink) layerSteps(i int, do taker) {
 	o := &s.on[i]
-	if o.born == absent && s.grants(i) && (i == 0 || o.link == live || o.link == pending && o.pinned == o.token) {
+	if o.born == absent && s.grants(i) && !o.marked() && (i == 0 || o.link == live || o.link == pending && o.pinned == o.token) {
 		o.layer, o.born = open, open
 		if i > 0 {
 			o.link, o.pinned = live, 0
@@ -186,13 +211,17 @@ func (s *relink) layerSteps(i int, do taker) {
 	if o.ref {
 		o.ref, o.owed, o.wanted = false, false, false
 		do("release", i, true)
-	} else if o.layer == sealed && s.grants(i) {
+	} else if o.layer == sealed && s.grants(i) && !o.marked() {
 		s.grant(i)
 		do("pin", i, false)
 	}
+	if o.marked() && !o.unwalked && (!s.patient || s.settled()) {
+		s.acceptLoss(i)
+		do("acceptLoss", i, true)
+	}
 	switch {
 	case o.paused:
-		if !s.unsettled[i] || is("resumeUnsettled") {
+		if !s.unsettled[i] && !s.anyLinkMarked() || is("resumeUnsettled") {
 			o.paused = false
 			for j := range s.on {
 				s.on[j].wanted = s.on[j].owed
@@ -202,6 +231,7 @@ func (s *relink) layerSteps(i int, do taker) {
 	case o.usable():
 		if !o.ref && o.held == 0 {
 			o.layer = condemned
+			o.layerMarked = false
 			do("condemn", i, true)
 		}
 	case o.layer == condemned:
@@ -213,6 +243,29 @@ func (s *relink) layerSteps(i int, do taker) {
 	}
 }
 
+func (s *relink) anyLinkMarked() bool { return s.on[1].linkMarked || s.on[2].linkMarked }
+
+// acceptLoss gives up what is marked. The passes that follow drop what rests on it.
+func (s *relink) acceptLoss(i int) {
+	o := &s.on[i]
+	if o.layerMarked {
+		o.layer = deleted
+	}
+	if o.linkMarked {
+		o.condemnLink()
+	}
+	o.layerMarked = false
+	o.paused = o.paused || !is("orphansCollected")
+	s.unsettled[i] = true
+	s.change(i)
+}
+
+func (o *chainShard) condemnLink() {
+	o.link = dying
+	o.pinned = 0
+	o.linkMarked = false
+}
+
 func (s *relink) linkSteps(i int, do taker) {
 	o, parent := &s.on[i], &s.on[i-1]
 	switch {
@@ -221,8 +274,9 @@ func (s *relink) linkSteps(i int, do taker) {
 		o.newToken()
 		do("linkPending", i, false)
 	case o.linked() && !o.hasRow() && !o.paused:
-		o.link, o.pinned = dying, 0
+		o.condemnLink()
 		do("condemnLink", i, true)
+	case o.link == dying && (o.hasRow() || o.paused): // its child goes first
 	case o.link == dying && parent.held&o.token != 0:
 		o.release |= o.token
 		do("sendRelease", i, true)
@@ -230,7 +284,7 @@ func (s *relink) linkSteps(i int, do taker) {
 		o.link, o.token, o.revived = noLink, 0, false
 		do("linkGone", i, true)
 	}
-	if o.link == pending && parent.held&o.token != 0 {
+	if o.link == pending && parent.held&o.token != 0 && (parent.whole() || is("firstPinIgnoresMarks")) {
 		o.pinned = o.token
 		do("answerPin", i, false)
 	}
@@ -304,7 +358,7 @@ func (s *relink) beginPass(i int) {
 	o.passing, o.chore = true, i < int(s.shards)-1
 	s.begin(i)
 	if o.unwalked && o.layer == sealed && !o.object {
-		o.layer = deleted
+		o.layerMarked = true
 		s.change(i)
 	}
 	o.unwalked = false
@@ -321,26 +375,36 @@ func (s *relink) beginPass(i int) {
 	case parent.spent&o.token != 0 && !is("spentTokenWillDo"):
 		o.answer = pinAnswer{token: o.token}
 	case parent.refused&o.token != 0 && (parent.layer != open || !is("openParentWillDo")):
-		o.answer = pinAnswer{token: o.token, parentGone: true}
+		o.answer = pinAnswer{token: o.token, says: parentMissing}
+	case !parent.whole():
+		o.answer = pinAnswer{token: o.token, says: parentMissing}
+	case o.linkMarked:
+		o.answer = pinAnswer{token: o.token, says: parentWhole}
 	}
 }
 
-// apply uses up the news that a link's token has no hold.
+// apply uses up the answer to a link's repeated pin.
 func (s *relink) apply(i int, news *pinAnswer) {
 	o, answer := &s.on[i], *news
 	*news = pinAnswer{}
 	if !o.linked() || o.token != answer.token {
 		return
 	}
-	if !answer.parentGone {
-		if o.newToken(); !is("newTokenIsNoChange") {
+	switch {
+	case answer.says == tokenSpent:
+		o.newToken()
+		if !is("newTokenIsNoChange") {
 			s.change(i)
 		}
-		return
-	}
-	if o.link, o.pinned = dying, 0; o.hasRow() && !is("orphansStay") {
-		s.unsettled[i], o.paused = true, o.paused || !is("orphansCollected")
-		s.change(i)
+	case answer.says == parentWhole:
+		o.linkMarked = false
+	case !o.usable():
+		o.condemnLink()
+	case !o.linkMarked && !is("orphansStay"):
+		o.linkMarked = true
+		if !is("markIsNoChange") {
+			s.change(i)
+		}
 	}
 }
 
@@ -350,8 +414,9 @@ func (s *relink) drop(i int) {
 	}
 	o := &s.on[i]
 	before := o.chainRows
-	if i > 0 && o.link != live && o.hasRow() {
+	if i > 0 && o.link != live && o.usable() {
 		o.layer = deleted
+		o.layerMarked = false
 	}
 	if !o.usable() {
 		if o.ref = false; !is("linkHoldsStay") {
@@ -381,15 +446,15 @@ var relinks = map[string]relink{
 	"relinkAB":   newRelink(2, 0, 1).built(2),
 	"relinkBA":   newRelink(2, 1, 0).built(2),
 	"relinkBB":   newRelink(2, 1, 1).built(2),
-	"relink3A":   newRelink(3, 0).built(3).emptied(),
+	"relink3A":   newRelink(3, 0).built(3).emptied().patiently(),
 	"relink3B":   newRelink(3, 1).built(3),
 
-	"largeRelinkAA":  newRelink(2, 0, 0),
-	"largeRelinkAB":  newRelink(2, 0, 1),
-	"largeRelinkBA":  newRelink(2, 1, 0),
-	"largeRelinkBB":  newRelink(2, 1, 1),
-	"largeRelink3A":  newRelink(3, 0).built(2),
-	"largeRelink3B":  newRelink(3, 1).built(2),
-	"largeRelink3BA": newRelink(3, 1, 0).built(3).emptied(),
-	"largeRelink3BC": newRelink(3, 1, 2).built(3),
+	"largeRelinkAA":  newRelink(2, 0, 0).patiently(),
+	"largeRelinkAB":  newRelink(2, 0, 1).patiently(),
+	"largeRelinkBA":  newRelink(2, 1, 0).patiently(),
+	"largeRelinkBB":  newRelink(2, 1, 1).patiently(),
+	"largeRelink3A":  newRelink(3, 0).built(2).patiently(),
+	"largeRelink3B":  newRelink(3, 1).built(2).patiently(),
+	"largeRelink3BA": newRelink(3, 1, 0).built(3).emptied().patiently(),
+	"largeRelink3BC": newRelink(3, 1, 2).built(3).patiently(),
 }
