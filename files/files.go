@@ -43,15 +43,14 @@ func (c counted) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// A job is a push or a squash, with the layers that it has made so far.
+// A job is a push or a squash, with the files that it has opened so far.
 type job struct {
 	host     *client.Host
 	partSize int64
 	tempDir  string
 	progress Progress
 
-	open    []*os.File
-	sources []client.Source
+	open []*os.File
 }
 
 // close closes the files side by side, because freeing a scratch file's pages takes a while.
@@ -73,8 +72,8 @@ func (j *job) scratch() (*os.File, error) {
 	return f, os.Remove(f.Name())
 }
 
-// build makes the next layer.
-func (j *job) build(ctx context.Context, inputs []layer.Input) error {
+// build makes a layer.
+func (j *job) build(ctx context.Context, inputs []layer.Input) (*layer.Object, error) {
 	var total int64
 	for _, in := range inputs {
 		for _, e := range in.Extents {
@@ -84,28 +83,36 @@ func (j *job) build(ctx context.Context, inputs []layer.Input) error {
 		}
 	}
 	scratch := func() (layer.Scratch, error) { return j.scratch() }
-	object, err := layer.Build(ctx, scratch, j.progress.begin("pack", total), inputs...)
-	if err != nil {
-		return err
-	}
-	hashed := counted{object, j.progress.begin("hash", object.Size)}
-	source, err := client.SplitAbove(ctx, object.Kind, hashed, object.Size, cmp.Or(j.partSize, client.DefaultPartSize))
-	source.Data = object
-	j.sources = append(j.sources, source)
-	return err
+	return layer.Build(ctx, scratch, j.progress.begin("pack", total), inputs...)
 }
 
-// publish uploads the layers, and makes a snapshot of them if ready agrees.
-func (j *job) publish(ctx context.Context, parent, namespace string, labels map[string]string, ready func() error) (_ *api.Snapshot, err error) {
+// sources computes the checksums of layers, and begins to report their upload.
+func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.Source, error) {
+	var sources []client.Source
 	var total int64
-	for _, s := range j.sources {
-		total += s.Spec.Size
+	for _, object := range objects {
+		hashed := counted{object, j.progress.begin("hash", object.Size)}
+		source, err := client.SplitAbove(ctx, object.Kind, hashed, object.Size, cmp.Or(j.partSize, client.DefaultPartSize))
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, source)
+		total += object.Size
 	}
 	advance := j.progress.begin("upload", total)
-	for i, s := range j.sources {
-		j.sources[i].Data = counted{s.Data, advance}
+	for i, object := range objects {
+		sources[i].Data = counted{object, advance}
 	}
-	draft, err := j.host.AddLayers(ctx, parent, j.sources...)
+	return sources, nil
+}
+
+// publish uploads layers, and makes a snapshot of them if ready agrees.
+func (j *job) publish(ctx context.Context, parent string, objects []*layer.Object, o client.PublishOptions, ready func() error) (_ *api.Snapshot, err error) {
+	sources, err := j.sources(ctx, objects)
+	if err := cmp.Or(ready(), err); err != nil {
+		return nil, err
+	}
+	draft, err := j.host.AddLayers(ctx, parent, sources...)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +122,7 @@ func (j *job) publish(ctx context.Context, parent, namespace string, labels map[
 	if err := cmp.Or(ready(), err); err != nil {
 		return nil, err
 	}
-	snapshot, err := draft.Publish(ctx, namespace, labels)
+	snapshot, err := draft.PublishWith(ctx, o)
 	if err != nil {
 		return nil, fmt.Errorf("publishing: %w", err)
 	}

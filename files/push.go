@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ type File struct {
 
 // PushOptions describe a new snapshot.
 type PushOptions struct {
-	// Parent is the snapshot to build on, if any. Those of its files that are
-	// not in Files carry over.
+	// Parent is the chain to build on, if any: a snapshot, a layer or a hold, as
+	// in Host.PinAny. Those of its files that are not in Files carry over.
 	Parent    string
 	Files     []File
 	Namespace string
@@ -43,6 +44,9 @@ type PushOptions struct {
 	// a part has; see client.SplitAbove. The default is client.DefaultPartSize.
 	PartSize int64
 	Progress Progress
+	// IndexBudget is the memory that readers have for the indexes of the new
+	// chain. The default is layer.DefaultIndexBudget.
+	IndexBudget int64
 }
 
 // Push publishes files as a snapshot, and stores only the blocks that differ
@@ -57,44 +61,94 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if err != nil {
 		return nil, err
 	}
+	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels}
+	if o.Parent == "" {
+		object, err := j.buildRoot(ctx, o, inputs)
+		if err != nil {
+			return nil, err
+		}
+		return j.publish(ctx, "", []*layer.Object{object}, publish, unchanged)
+	}
+	hold, err := host.PinAny(ctx, o.Parent)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+	kept, objects, err := j.buildOn(ctx, hold, o, inputs)
+	if err != nil {
+		return nil, err
+	}
 	var parent string
-	if o.Parent != "" {
-		var hold *client.Hold
-		if hold, err = host.Pin(ctx, o.Parent); err != nil {
-			return nil, err
-		}
-		defer func() { err = errors.Join(err, hold.Release(ctx)) }()
-		if parent, err = j.stackOn(ctx, hold, o.Files, inputs); err != nil {
-			return nil, err
-		}
+	if kept > 0 {
+		parent = hold.Chain()[kept-1].Id
 	}
-	if err := j.build(ctx, inputs); err != nil {
-		return nil, err
+	if parent != hold.Head() {
+		publish.Follows = hold.Head()
 	}
-	if err := unchanged(); err != nil {
-		return nil, err
-	}
-	return j.publish(ctx, parent, o.Namespace, o.Labels, unchanged)
+	return j.publish(ctx, parent, objects, publish, unchanged)
 }
 
-// stackOn bases the inputs on a chain, and returns the layer to add them to.
-func (j *job) stackOn(ctx context.Context, hold *client.Hold, files []File, inputs []layer.Input) (string, error) {
-	chain, err := layer.Open(ctx, hold)
-	if err != nil {
-		return "", err
-	}
-	for i, f := range files {
-		switch base := chain.Image(f.Name); {
-		case f.Diff && base == nil:
-			return "", noSuchFile(chain, f.Name)
-		case !f.Diff && base != nil:
-			inputs[i].Base, inputs[i].Whole = base, false
+func (o PushOptions) indexBudget() int64 { return cmp.Or(o.IndexBudget, layer.DefaultIndexBudget) }
+
+// errUnreadable refuses a push that no reader could open.
+var errUnreadable = fmt.Errorf("%w, even in as few layers as can be; push fewer or smaller files", layer.ErrIndexTooLarge)
+
+// buildRoot makes the first layer of a chain.
+func (j *job) buildRoot(ctx context.Context, o PushOptions, inputs []layer.Input) (*layer.Object, error) {
+	for _, f := range o.Files {
+		if f.Diff {
+			return nil, fmt.Errorf("%w: %s is a diff, and so needs a parent", api.InvalidArgument, f.Name)
 		}
 	}
-	if len(hold.Chain()) < maxDepth {
-		return hold.Head(), nil
+	object, err := j.build(ctx, inputs)
+	if err != nil {
+		return nil, err
 	}
-	return hold.Chain()[keptDepth-1].Id, j.merge(ctx, chain, keptDepth)
+	if object.IndexCost > o.indexBudget() {
+		return nil, errUnreadable
+	}
+	return object, nil
+}
+
+// buildOn makes the layers of a push onto a chain, and says how many of the
+// chain's layers they are to be stacked on. The others are replaced by a merged
+// copy, if the chain would be too deep or its indexes too large with them.
+func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inputs []layer.Input) (kept int, objects []*layer.Object, err error) {
+	chain, err := layer.OpenWithin(ctx, hold, o.indexBudget())
+	if err != nil {
+		return 0, nil, err
+	}
+	for i, f := range o.Files {
+		switch base := chain.Image(f.Name); {
+		case f.Diff && base == nil:
+			return 0, nil, noSuchFile(chain, f.Name)
+		case !f.Diff && base != nil:
+			inputs[i].Base = base
+			inputs[i].Whole = false
+		}
+	}
+	top, err := j.build(ctx, inputs)
+	if err != nil {
+		return 0, nil, err
+	}
+	room := o.indexBudget() - top.IndexCost
+	depth := len(hold.Chain())
+	if depth < maxDepth && chain.IndexCost(depth) <= room {
+		return depth, []*layer.Object{top}, nil
+	}
+	for _, kept := range []int{keptDepth, 0} {
+		if kept >= depth || chain.IndexCost(kept) > room {
+			continue
+		}
+		merged, err := j.merge(ctx, chain, kept)
+		if err != nil {
+			return 0, nil, err
+		}
+		if chain.IndexCost(kept)+merged.IndexCost <= room {
+			return kept, []*layer.Object{merged, top}, nil
+		}
+	}
+	return 0, nil, errUnreadable
 }
 
 // openAll also returns a check that no file has been written to since.

@@ -25,12 +25,15 @@ type RestoreOptions struct {
 	// Names are the files to restore. The default is all.
 	Names    []string
 	Progress Progress
+	// IndexBudget bounds the memory for the chain's indexes. The default is
+	// layer.DefaultIndexBudget.
+	IndexBudget int64
 }
 
 // Restore writes the files of a held chain into dir, sparse, and returns them.
 // No file gets its name until all are verified and on disk.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
-	chain, err := layer.Open(ctx, hold)
+	chain, err := layer.OpenWithin(ctx, hold, cmp.Or(o.IndexBudget, layer.DefaultIndexBudget))
 	if err != nil {
 		return nil, err
 	}

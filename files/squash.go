@@ -14,18 +14,22 @@ import (
 type SquashOptions struct {
 	// Onto is a layer of the chain. It and those below it stay shared, and
 	// only the rest are merged. The default is to merge all.
-	Onto      string
-	Namespace string
-	Labels    map[string]string
+	Onto string
 	// TempDir gets the merged data, and that again compressed. The default is os.TempDir.
 	TempDir  string
 	Progress Progress
 }
 
-// Squash publishes a snapshot with the same files as the host's held chain,
-// in fewer layers. It drops nothing: the caller deletes the old snapshot once
-// it has the new one, which comes with an error only as in Push.
-func Squash(ctx context.Context, host *client.Host, hold *client.Hold, o SquashOptions) (*api.Snapshot, error) {
+// Squash publishes a copy of a snapshot in fewer layers, with the same files,
+// namespace, labels and age. The hold must be on that snapshot. It fails with
+// api.SnapshotDeleted if the snapshot is deleted meanwhile.
+//
+// It drops nothing: the caller passes the copy to Client.Replace. A copy comes
+// with an error only as in Push.
+func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.Snapshot, o SquashOptions) (*api.Snapshot, error) {
+	if old.Head != hold.Head() {
+		return nil, fmt.Errorf("%w: hold %s is not on snapshot %s", api.InvalidArgument, hold.ID(), old.Id)
+	}
 	kept := 1 + slices.IndexFunc(hold.Chain(), func(l *api.Layer) bool { return l.Id == o.Onto })
 	if o.Onto != "" && (kept == 0 || kept == len(hold.Chain())) {
 		return nil, fmt.Errorf("%w: layer %s is not an ancestor of layer %s", api.InvalidArgument, o.Onto, hold.Head())
@@ -36,14 +40,19 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, o SquashO
 	}
 	j := &job{host: host, tempDir: o.TempDir, progress: o.Progress}
 	defer j.close()
-	if err := j.merge(ctx, chain, kept); err != nil {
+	merged, err := j.merge(ctx, chain, kept)
+	if err != nil {
 		return nil, err
 	}
-	return j.publish(ctx, o.Onto, o.Namespace, o.Labels, func() error { return nil })
+	if chain.IndexCost(kept)+merged.IndexCost > layer.DefaultIndexBudget {
+		return nil, fmt.Errorf("%w after the squash; merge more of its layers", layer.ErrIndexTooLarge)
+	}
+	publish := client.PublishOptions{Namespace: old.Namespace, Labels: old.Labels, CopyOf: old.Id}
+	return j.publish(ctx, o.Onto, []*layer.Object{merged}, publish, func() error { return nil })
 }
 
 // merge builds one layer that does what all but the first few of a chain do.
-func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) error {
+func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) (*layer.Object, error) {
 	var inputs []layer.Input
 	for _, m := range chain.Images() {
 		extents := decidedAbove(m, kept)
@@ -61,7 +70,7 @@ func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) error {
 			err = fill(ctx, chain, file, m.Size, pieces, j.progress.begin("merge "+m.Name, dataIn(pieces)))
 		}
 		if err != nil {
-			return fmt.Errorf("merging %s: %w", m.Name, err)
+			return nil, fmt.Errorf("merging %s: %w", m.Name, err)
 		}
 		inputs = append(inputs, layer.Input{Name: m.Name, Size: m.Size, Data: file, Extents: extents, Whole: kept == 0})
 	}

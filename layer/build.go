@@ -72,6 +72,7 @@ func Build(ctx context.Context, newScratch func() (Scratch, error), progress fun
 	}
 	o.add(append(sums, segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})...)
 	o.Kind = kindOf(tail)
+	o.IndexCost = indexCost(tail, versions)
 	return o, nil
 }
 

@@ -24,16 +24,23 @@ type Source interface {
 type Chain struct {
 	source Source
 	images map[string]*Image
+	costs  []int64 // of each layer's index
 }
 
 // Open fetches the indexes of all layers at once, with one read for each.
 func Open(ctx context.Context, source Source) (*Chain, error) {
-	c := &Chain{source: source, images: map[string]*Image{}}
+	return OpenWithin(ctx, source, DefaultIndexBudget)
+}
+
+// OpenWithin is Open with another budget, in bytes, for the indexes.
+func OpenWithin(ctx context.Context, source Source, indexBudget int64) (*Chain, error) {
+	c := &Chain{source: source, images: map[string]*Image{}, costs: make([]int64, len(source.Chain()))}
+	memory := &budget{limit: indexBudget}
 	indexes := make([][]*version, len(source.Chain()))
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range indexes {
 		group.Go(func() (err error) {
-			indexes[i], err = c.readIndex(ctx, i)
+			indexes[i], err = c.readIndex(ctx, i, memory)
 			return err
 		})
 	}
@@ -50,7 +57,7 @@ func Open(ctx context.Context, source Source) (*Chain, error) {
 	return c, nil
 }
 
-func (c *Chain) readIndex(ctx context.Context, i int) ([]*version, error) {
+func (c *Chain) readIndex(ctx context.Context, i int, memory *budget) ([]*version, error) {
 	spec := c.source.Chain()[i].Spec
 	size, err := tailSize(spec.Kind)
 	if err != nil {
@@ -59,6 +66,9 @@ func (c *Chain) readIndex(ctx context.Context, i int) ([]*version, error) {
 	if size > min(spec.Size, maxTail) {
 		return nil, c.blame(i, corrupt("its index is too long"))
 	}
+	if err := memory.charge(size); err != nil {
+		return nil, c.blame(i, err)
+	}
 	tail := make([]byte, size)
 	if err := c.source.ReadRange(ctx, i, tail, spec.Size-size); err != nil {
 		return nil, err
@@ -66,10 +76,11 @@ func (c *Chain) readIndex(ctx context.Context, i int) ([]*version, error) {
 	if kindOf(tail) != spec.Kind {
 		return nil, c.blame(i, corrupt("its index does not match its checksum"))
 	}
-	versions, err := decodeTail(tail, i, spec.Size-size)
+	versions, err := decodeTail(tail, i, spec.Size-size, memory)
 	if err != nil {
 		return nil, c.blame(i, err)
 	}
+	c.costs[i] = indexCost(tail, versions)
 	return versions, nil
 }
 

@@ -1,9 +1,6 @@
 package layer
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "encoding/binary"
 
 // A version is what one layer says about one file.
 type version struct {
@@ -72,6 +69,15 @@ type parser struct {
 	rest   []byte
 	err    error
 	offset int64 // of the next chunk
+	memory *budget
+}
+
+// afford reports whether the parser may go on to allocate so many bytes.
+func (p *parser) afford(bytes int64) bool {
+	if p.err == nil {
+		p.err = p.memory.charge(bytes)
+	}
+	return p.err == nil
 }
 
 func (p *parser) require(ok bool, what string) bool {
@@ -101,12 +107,12 @@ func (p *parser) bytes(what string, n int64) []byte {
 
 // decodeTail reads the tail of an object, which has body bytes before it.
 // Whoever made the layer may be hostile, so it checks every number.
-func decodeTail(tail []byte, layer int, body int64) ([]*version, error) {
+func decodeTail(tail []byte, layer int, body int64, memory *budget) ([]*version, error) {
 	n := len(tail) - footerSize
 	if n < 0 || string(tail[n+4:]) != magic || int(binary.BigEndian.Uint32(tail[n:])) != n {
 		return nil, corrupt("its footer is wrong")
 	}
-	p := &parser{rest: tail[:n]}
+	p := &parser{rest: tail[:n], memory: memory}
 	var versions []*version
 	for left := p.number("count of files", 0, int64(n)); left > 0 && p.err == nil; left-- {
 		v := p.version(layer)
@@ -133,7 +139,10 @@ func (p *parser) version(layer int) *version {
 
 	var end, data int64
 	count := p.number("count of extents", 0, int64(len(p.rest)/2))
-	for v.extents = slices.Grow(v.extents, int(count)); count > 0 && p.err == nil; count-- {
+	if !p.afford(fileCost + count*extentCost) {
+		return v
+	}
+	for v.extents = make([]extent, 0, count); count > 0 && p.err == nil; count-- {
 		start := end + BlockSize*p.number("extent", 0, (RoundUp(v.size)-end)/BlockSize)
 		length := p.number("extent", 2, 2*(RoundUp(v.size)-start)/BlockSize+1)
 		end = start + length>>1*BlockSize
@@ -143,13 +152,26 @@ func (p *parser) version(layer int) *version {
 		}
 		v.extents = append(v.extents, e)
 	}
+	// The index does not say how many chunks there are, so a first pass counts them.
+	ahead := *p
+	var chunks int64
+	ahead.chunks(layer, data, func(Chunk) { chunks++ })
+	if p.afford(chunks * chunkCost) {
+		v.chunks = make([]Chunk, 0, chunks)
+		p.chunks(layer, data, func(c Chunk) { v.chunks = append(v.chunks, c) })
+	}
+	return v
+}
+
+// chunks reads chunks until they have so many bytes of data.
+func (p *parser) chunks(layer int, data int64, visit func(Chunk)) {
 	for at := int64(0); at < data && p.err == nil; {
 		c := Chunk{Layer: layer, Offset: p.offset, at: at}
 		c.Size = BlockSize * p.number("chunk", 1, min(ChunkSize, data-at)/BlockSize)
 		c.Stored = p.number("chunk", 1, c.Size)
 		copy(c.sum[:], p.bytes("chunk", sumSize))
-		v.chunks = append(v.chunks, c)
-		at, p.offset = at+c.Size, p.offset+c.Stored
+		visit(c)
+		at += c.Size
+		p.offset += c.Stored
 	}
-	return v
 }

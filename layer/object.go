@@ -13,6 +13,8 @@ type Object struct {
 	// Kind must be the kind of the layer in the catalog.
 	Kind string
 	Size int64
+	// IndexCost is how much of a chain's budget for indexes the layer takes.
+	IndexCost int64
 
 	segments []segment
 }

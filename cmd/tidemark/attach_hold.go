@@ -67,7 +67,7 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 	if earlier != nil {
 		return host.PinLayer(ctx, earlier.Hold.Head())
 	}
-	hold, err := pinAs(ctx, host, target)
+	hold, err := host.PinAny(ctx, target)
 	if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
 		// The hold of another address may be another VM's, so this run takes its own.
 		head := a.headLeftOf(ctx, dir, target)

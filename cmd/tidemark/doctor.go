@@ -75,7 +75,7 @@ func printFindings(out io.Writer, subject string, findings []store.Finding) (fai
 		if f.Err == nil {
 			fmt.Fprintf(out, "  ok      %s\n", f.Check)
 		} else {
-			fmt.Fprintf(out, "  FAILED  %s: %v\n", f.Check, f.Err)
+			fmt.Fprintf(out, "  FAILED  %s: %v\n", f.Check, escapeLines(f.Err.Error()))
 			failed++
 		}
 	}

@@ -32,7 +32,7 @@ var exitCodes = []struct {
 	{4, "refused, and asking again will not help", []error{
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed,
 		client.ErrReleased,
-		layer.ErrForeign,
+		layer.ErrForeign, layer.ErrIndexTooLarge, errReplaced,
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},
 	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied}},
@@ -43,8 +43,8 @@ var exitCodes = []struct {
 var commandRan bool
 
 func init() {
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := errors.Join(refuseEmpty(cmd, args), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		commandRan = err == nil
 		return err
 	}
@@ -63,7 +63,7 @@ func reportExit(cmd *cobra.Command, err error) int {
 	if !commandRan {
 		err = fmt.Errorf("%w: %w", errUsage, err)
 	}
-	fmt.Fprintln(os.Stderr, "tidemark:", err)
+	fmt.Fprintln(os.Stderr, "tidemark:", escapeLines(err.Error()))
 	if errors.Is(err, errUsage) {
 		fmt.Fprintf(os.Stderr, "See `%s --help`.\n", cmd.CommandPath())
 	}

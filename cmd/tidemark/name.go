@@ -14,6 +14,7 @@ var nameGroup = commandGroup("name", "Give snapshots names such as python:latest
 // changeName gives cmd the flag --expect, and returns a SetName that obeys it.
 func changeName(cmd *cobra.Command) func(ctx context.Context, r *remote, name, snapshot string) error {
 	previous := cmd.Flags().String("expect", "", "only if the name points to this snapshot `ID` now; \"\" means only if it is new")
+	cobra.CheckErr(cmd.Flags().SetAnnotation("expect", mayBeEmpty, []string{"true"}))
 	return func(ctx context.Context, r *remote, name, snapshot string) (err error) {
 		if cmd.Flags().Changed("expect") {
 			err = r.MoveName(ctx, name, *previous, snapshot)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 )
@@ -19,9 +18,6 @@ too. A snapshot cannot be deleted while it has one.`,
 	}
 	change := changeName(cmd)
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		if args[1] == "" { // such as an unset variable, which must not remove the name
-			return fmt.Errorf("%w: SNAPSHOT is empty", errUsage)
-		}
 		snapshot, err := r.Resolve(ctx, args[1])
 		if err != nil {
 			return err

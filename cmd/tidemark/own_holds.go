@@ -61,7 +61,7 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 		}
 	}
 	if err := r.releaseLeftovers(ctx, dir); err != nil && ctx.Err() == nil {
-		fmt.Fprintln(os.Stderr, "tidemark: an earlier run left holds, and the next will try again to release them:", err)
+		fmt.Fprintln(os.Stderr, "tidemark: an earlier run left holds, and the next will try again to release them:", escapeLines(err.Error()))
 	}
 	for {
 		// Another run may take a new journal for a dead one's before it is locked.

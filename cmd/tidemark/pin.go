@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -70,18 +69,11 @@ func (r *remote) pinReply(ctx context.Context, hold *client.Hold, presign bool) 
 	return &api.PinResponse{Hold: got.Hold, Chain: got.Chain}, nil
 }
 
-// pin takes a name or either kind of ID. An ID's first letter says which it is.
+// pin takes a name, or the ID of a snapshot, a layer or a hold.
 func (r *remote) pin(ctx context.Context, id string) (*client.Hold, error) {
 	host, err := r.ownHost(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return pinAs(ctx, host, id)
-}
-
-func pinAs(ctx context.Context, host *client.Host, id string) (*client.Hold, error) {
-	if strings.HasPrefix(id, "l") && !client.IsName(id) {
-		return host.PinLayer(ctx, id)
-	}
-	return host.Pin(ctx, id)
+	return host.PinAny(ctx, id)
 }

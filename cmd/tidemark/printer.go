@@ -27,14 +27,21 @@ type printer struct {
 
 func (p *printer) open(out io.Writer) { p.table = tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
 
-// row prints a line of text. One with a single cell ends the table above it.
+// row prints a line of text. One with a single cell ends the table above it, and
+// one that starts with a line break gets a blank line before it. All other
+// control characters are escaped.
 func (p *printer) row(cells ...any) {
 	if p.json {
 		return
 	}
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = fmt.Sprint(cell)
+		text := fmt.Sprint(cell)
+		if i == 0 && strings.HasPrefix(text, "\n") {
+			fmt.Fprintln(p.table)
+			text = text[1:]
+		}
+		texts[i] = escapeLine(text)
 	}
 	fmt.Fprintln(p.table, strings.Join(texts, "\t"))
 }
@@ -53,7 +60,7 @@ func (p *printer) object(m proto.Message, extra map[string]any) error {
 		return err
 	}
 	maps.Copy(fields, extra)
-	encoder := json.NewEncoder(p.table)
+	encoder := json.NewEncoder(jsonEscaper{p.table})
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(fields)
 }

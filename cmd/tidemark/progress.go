@@ -25,7 +25,7 @@ func progressBars() (progress files.Progress, erase func()) {
 	return func(step string, total int64) func(int64) {
 		erase()
 		bar := progressbar.NewOptions64(max(total, 1),
-			progressbar.OptionSetDescription(step), progressbar.OptionSetWriter(os.Stderr),
+			progressbar.OptionSetDescription(escapeLine(step)), progressbar.OptionSetWriter(os.Stderr),
 			progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(),
 			progressbar.OptionSetWidth(20), progressbar.OptionThrottle(100*time.Millisecond),
 			progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())

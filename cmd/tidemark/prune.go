@@ -38,13 +38,18 @@ func init() {
 		Short: "Delete the snapshots that a rule selects",
 		Long: `Prune looks at the snapshots of a namespace that have every --label. It keeps the
 newest --keep-last of them, those younger than --older-than, and those with a
-name, even one that they get while it runs. It deletes the rest, once you agree.`,
+name, even one that they get while it runs. It deletes the rest, once you agree.
+
+Snapshots of the same age, such as one and its squashed copy, count as one.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
 	}
 	p := &pruning{query: selectsSnapshots(cmd)}
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
+		if cmd.Flags().Changed("older-than") && p.olderThan == 0 {
+			return fmt.Errorf("%w: --older-than 0 would select every snapshot; if you mean that, use --keep-last 0", errUsage)
+		}
 		if err := p.choose(ctx, r); err != nil {
 			return err
 		}
@@ -69,8 +74,35 @@ name, even one that they get while it runs. It deletes the rest, once you agree.
 	root.AddCommand(cmd)
 }
 
-func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
-	cutoff := time.Now().Add(-time.Duration(p.olderThan)).UnixMilli()
+// cutoff returns the time before which a snapshot is older than --older-than. It
+// goes by this machine's clock or a node's, whichever deletes less.
+func (p *pruning) cutoff(ctx context.Context, r *remote) (int64, error) {
+	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return 0, err
+	}
+	now := min(time.Now().UnixMilli(), topology.NowUnixMs)
+	return now - time.Duration(p.olderThan).Milliseconds(), nil
+}
+
+// withoutNewest drops the snapshots of the n latest creation times from a sorted
+// list. Snapshots of the same time count as one, so chance never chooses between
+// them, and a squash's copy does not take the place of another checkpoint.
+func withoutNewest(sorted []*api.Snapshot, n uint) []*api.Snapshot {
+	for ; n > 0 && len(sorted) > 0; n-- {
+		newest := sorted[len(sorted)-1].CreatedUnixMs
+		for len(sorted) > 0 && sorted[len(sorted)-1].CreatedUnixMs == newest {
+			sorted = sorted[:len(sorted)-1]
+		}
+	}
+	return sorted
+}
+
+func (p *pruning) choose(ctx context.Context, r *remote) error {
+	cutoff, err := p.cutoff(ctx, r)
+	if err != nil {
+		return err
+	}
 	var all []*api.Snapshot
 	for s, err := range r.Find(ctx, *p.query) {
 		if err != nil {
@@ -85,7 +117,7 @@ func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
 		return cmp.Or(cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs), cmp.Compare(a.Id, b.Id))
 	})
 	p.matched = len(all)
-	for _, s := range all[:uint(len(all))-min(p.keepLast, uint(len(all)))] {
+	for _, s := range withoutNewest(all, p.keepLast) {
 		switch {
 		case p.olderThan > 0 && s.CreatedUnixMs >= cutoff:
 		case len(p.names[s.Id]) > 0 && !p.named:
@@ -128,7 +160,8 @@ func (p *pruning) carryOut(ctx context.Context, r *remote) error {
 		}
 		group.Go(func() error {
 			outcome := "deleted"
-			if err := (deletion{s.Id, p.names[s.Id]}).carryOut(ctx, r); errors.Is(err, api.SnapshotNamed) {
+			err := deletion{s.Id, p.names[s.Id]}.carryOut(ctx, r)
+			if errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved) || errors.Is(err, errReplaced) {
 				outcome = "spared"
 			} else if err != nil {
 				return err

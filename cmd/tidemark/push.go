@@ -19,11 +19,14 @@ func init() {
 	var o files.PushOptions
 	var diffs []string
 	cmd := &cobra.Command{
-		Use:   "push [--parent SNAPSHOT] [--diff NAME=FILE]... NAME=FILE...",
+		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff NAME=FILE]... NAME=FILE...",
 		Short: "Store files as a snapshot, and print its ID",
 		Long: `Push publishes a snapshot of some files. Each replaces the parent's file of that
 name, and only the blocks that changed are stored. The parent's other files carry
 over. In a file given with --diff, a hole means "as in the parent".
+
+A VM that holds a chain should give its hold, or the held layer, as the parent.
+That works even if the snapshot that it started from has been deleted.
 
 Compressed data waits in $TMPDIR until it is uploaded.`,
 		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
@@ -33,6 +36,9 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 		if o.Files, err = parseFiles(args, diffs); err != nil {
 			return fmt.Errorf("%w: %w", errUsage, err)
 		}
+		if strings.Contains(o.Namespace, "=") {
+			return fmt.Errorf("%w: the namespace %s looks like a file; is a shell variable not set?", errUsage, o.Namespace)
+		}
 		host, err := r.ownHost(ctx)
 		if err != nil {
 			return err
@@ -41,11 +47,14 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 		o.Progress, erase = progressBars()
 		snapshot, err := files.Push(ctx, host, o)
 		erase()
+		if errors.Is(err, api.SnapshotDeleted) {
+			err = fmt.Errorf("%w\nIf you hold its chain, give that hold or its layer as --parent.", err)
+		}
 		return errors.Join(err, r.published(snapshot))
 	})
 	r.holdsWhileRunning(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT` to build on")
+	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT`, layer or hold to build on")
 	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
@@ -56,7 +65,7 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 func parseFiles(whole, diffs []string) (all []files.File, err error) {
 	for i, arg := range slices.Concat(whole, diffs) {
 		name, path, ok := strings.Cut(arg, "=")
-		if !ok {
+		if !ok || path == "" {
 			return nil, fmt.Errorf("%q is not like disk=rootfs.img", arg)
 		}
 		if err := layer.CheckName(name); err != nil {

@@ -130,7 +130,7 @@ func (r *remote) asksFirst(cmd *cobra.Command) {
 // confirmed shows the plan, and acts once the user agrees. The time that the
 // user takes does not count against --timeout.
 func (r *remote) confirmed(cmd *cobra.Command, plan string, act func(context.Context) error) error {
-	fmt.Fprintln(cmd.ErrOrStderr(), plan)
+	fmt.Fprintln(cmd.ErrOrStderr(), escapeLines(plan))
 	if !r.yes {
 		fmt.Fprint(cmd.ErrOrStderr(), "Go ahead? [y/N] ")
 		answers := make(chan string, 1)

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "restore SNAPSHOT DIR [NAME...]",
+		Use:   "restore SNAPSHOT|LAYER|HOLD DIR [NAME...]",
 		Short: "Write a snapshot's files into a directory",
 		Long: `Restore merges the snapshot's chain into DIR/NAME for each of its files, or for
 those that are named. The files are sparse, and none is moved into place until
@@ -27,7 +27,7 @@ all are verified and on disk.`,
 		if err != nil {
 			return err
 		}
-		hold, err := host.Pin(ctx, args[0])
+		hold, err := host.PinAny(ctx, args[0])
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func init() {
 			}
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {
-				logs = slog.NewJSONHandler(os.Stderr, nil)
+				logs = slog.NewJSONHandler(jsonEscaper{os.Stderr}, nil)
 			}
 			slog.SetDefault(slog.New(logs)) // for libraries
 			return node.Run(cmd.Context(), c, slog.Default())

@@ -65,15 +65,30 @@ type deletion struct {
 	names []string
 }
 
-// carryOut leaves alone a name that has moved since the plan was made. One that
-// has come since makes the deletion fail.
+// errReplaced means that a snapshot is gone, but not its data.
+var errReplaced = errors.New("a squash has replaced it")
+
+// carryOut fails if the snapshot has gained a name since the plan was made. It
+// also fails if a name has moved or the snapshot has been squashed, because the
+// data then may live on under another ID.
 func (d deletion) carryOut(ctx context.Context, r *remote) error {
 	for _, name := range d.names {
-		if err := r.MoveName(ctx, name, d.id, ""); err != nil && !errors.Is(err, api.NameMoved) {
-			return err
+		err := r.MoveName(ctx, name, d.id, "")
+		if errors.Is(err, api.NameMoved) {
+			_, gone := r.Resolve(ctx, name)
+			if errors.Is(gone, api.NotFound) {
+				continue // somebody else has removed it
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
 		}
 	}
-	return r.DeleteSnapshot(ctx, d.id)
+	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id})
+	if err == nil && deleted.ReplacedBy != "" {
+		return fmt.Errorf("%s: %w; to delete its data, delete %s", d.id, errReplaced, deleted.ReplacedBy)
+	}
+	return err
 }
 
 func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
@@ -95,5 +110,5 @@ func describeSnapshot(s *api.Snapshot, names []string) string {
 	if line = strings.TrimSpace(line); len(names) > 0 {
 		line += ", called " + strings.Join(names, " and ")
 	}
-	return line
+	return escapeLine(line)
 }

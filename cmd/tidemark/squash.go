@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -20,12 +19,13 @@ func init() {
 		Use:   "squash [--onto ANCESTOR] SNAPSHOT",
 		Short: "Replace a snapshot by one with a shorter chain, and print its ID",
 		Long: `Squash merges a snapshot's layers into one, and publishes that with the same
-files, namespace and labels. Only then does it move the old snapshot's names to
-the new one, and delete the old.
+files, namespace, labels and age. Only then does it move the old snapshot's names
+to the new one, and delete the old. If the old one is deleted meanwhile, squash
+leaves no copy, and exits with code 3.
 
 With --onto, the ancestor's layers stay shared and only those above it are merged.
 The merged data waits in $TMPDIR until it is uploaded.`,
-		Example: `  SNAPSHOT=$(tidemark squash $SNAPSHOT)
+		Example: `  NEW=$(tidemark squash "$SNAPSHOT") && SNAPSHOT=$NEW
   tidemark squash --onto $TEMPLATE --keep $SNAPSHOT`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -39,30 +39,19 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 			return err
 		}
 		squashed, err := squash(ctx, r, host, hold, onto)
-		if err = errors.Join(err, r.published(squashed), r.table.Flush()); err == nil && !keep {
-			if err = replaceSnapshot(ctx, r, hold.Snapshot(), squashed.Id); err != nil {
-				err = fmt.Errorf("the new snapshot is published, but the old one may still be there: %w", err)
+		if squashed != nil && !keep {
+			failed := r.Replace(ctx, hold.Snapshot(), squashed.Id)
+			if failed != nil {
+				return errors.Join(failed, err, hold.Release(ctx))
 			}
 		}
+		err = errors.Join(err, r.published(squashed))
 		return errors.Join(err, hold.Release(ctx))
 	})
 	r.holdsWhileRunning(cmd)
 	cmd.Flags().StringVar(&onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the old snapshot and its names as they are")
 	root.AddCommand(cmd)
-}
-
-// replaceSnapshot leaves alone a name that someone else has moved meanwhile.
-func replaceSnapshot(ctx context.Context, r *remote, old, squashed string) error {
-	for name, err := range r.Names(ctx, "", old) {
-		if err == nil {
-			err = r.MoveName(ctx, name.Name, old, squashed)
-		}
-		if err != nil && !errors.Is(err, api.NameMoved) {
-			return err
-		}
-	}
-	return r.DeleteSnapshot(ctx, old)
 }
 
 func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, onto string) (*api.Snapshot, error) {
@@ -79,5 +68,5 @@ func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold
 	}
 	progress, erase := progressBars()
 	defer erase()
-	return files.Squash(ctx, host, hold, files.SquashOptions{Onto: onto, Namespace: old.Namespace, Labels: old.Labels, Progress: progress})
+	return files.Squash(ctx, host, hold, old, files.SquashOptions{Onto: onto, Progress: progress})
 }

@@ -28,8 +28,8 @@ and a report. The exit code is 1 if a promise was broken, or if the run did not
 finish its audit or made none of its faults.
 
 With --cluster it makes no faults: you do, and you end them within --duration.
-That cluster must be new and have no other users, because the audit DELETES ALL
-SNAPSHOTS in the namespaces default, red, green and blue.
+The audit DELETES ALL SNAPSHOTS in the namespaces default, red, green and blue,
+so torture refuses a cluster that has any layer, or that any host has used.
 
 The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 		Example: `  tidemark torture --seed 1 --duration 10m

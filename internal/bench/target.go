@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/bench/worker"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/disposable"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
@@ -65,6 +66,9 @@ func (t *target) connect(ctx context.Context) (err error) {
 		return fmt.Errorf("reaching the cluster: %w", err)
 	}
 	t.shards = len(topology.Leaders)
+	if err := disposable.Claim(ctx, t.client, "bench"); err != nil {
+		return err
+	}
 	t.host, err = t.client.Register(ctx, "bench", ids.NewToken().String())
 	return err
 }

@@ -88,6 +88,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if c.lock, err = dirs.Lock(o.Dir, "a running cluster"); err != nil {
 		return nil, err
 	}
+	if err := checkOwnDirectory(o.Dir); err != nil {
+		return nil, errors.Join(err, c.lock.Close())
+	}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -154,4 +155,22 @@ func (p plan) save(dir string) error {
 func Exists(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, planName))
 	return err == nil
+}
+
+// checkOwnDirectory refuses a directory with the files of a cluster that this
+// package did not make, because a new cluster would overwrite or remove them.
+func checkOwnDirectory(dir string) error {
+	if Exists(dir) {
+		return nil
+	}
+	for _, pattern := range []string{clusterfile.Name, "node[0-9]*", "store[0-9]*.toml", "store[0-9]*/*", "postgres[0-9]*"} {
+		found, err := fs.Glob(os.DirFS(dir), pattern)
+		if err != nil {
+			return err
+		}
+		if len(found) > 0 {
+			return fmt.Errorf("%s has %s but no %s, so it belongs to another cluster; choose another directory", dir, found[0], planName)
+		}
+	}
+	return nil
 }

@@ -19,10 +19,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/disposable"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/torture/checker"
 	"github.com/tidemark/tidemark/internal/torture/faults"
@@ -106,7 +108,29 @@ func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 	})
 }
 
+// checkDisposable makes sure that the run can destroy only what it makes.
+func checkDisposable(ctx context.Context, o Options) error {
+	// The run would resume a cluster that it found there, and Tidy would remove it.
+	own := filepath.Join(o.Dir, clusterName)
+	if _, err := os.Lstat(own); err == nil {
+		return fmt.Errorf("%w; %s exists, so choose another directory", disposable.ErrInUse, own)
+	}
+	if o.Given == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	given, err := client.New(client.Config{Nodes: o.Given.URLs()})
+	if err != nil {
+		return err
+	}
+	return errors.Join(disposable.CheckUnused(ctx, given), given.Close(ctx))
+}
+
 func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err error) {
+	if err := checkDisposable(ctx, o); err != nil {
+		return checker.Verdict{}, err
+	}
 	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
 		return checker.Verdict{}, err
 	}

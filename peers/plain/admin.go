@@ -35,6 +35,17 @@ func (s *Server) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (
 	return &api.GetSnapshotResponse{Snapshot: &api.Snapshot{Id: req.Snapshot}}, explain(err)
 }
 
+// ListHolders returns every holder in one page, so that the benchmark can see
+// that nobody else uses the server.
+func (s *Server) ListHolders(ctx context.Context, _ *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
+	rows, _ := s.db.Query(ctx, `SELECT host, boot_id FROM holders`) // CollectRows returns its error
+	holders, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*api.Holder, error) {
+		holder := &api.Holder{}
+		return holder, row.Scan(&holder.Host, &holder.BootId)
+	})
+	return &api.ListHoldersResponse{Holders: holders}, explain(err)
+}
+
 // GetCollector answers from the server's statistics, because counting rows
 // would slow the run that it is asked in.
 func (s *Server) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {

@@ -40,6 +40,11 @@ func (a *audit) joinElsewhere(t *testing.T) {
 	if len(list[holder](a, "ListHolders", "holders", fields{})) > 0 {
 		t.Fatal("the audit deletes all that it finds, so it needs a cluster that no host has used")
 	}
+	for _, shard := range a.status().Shards { // a restored catalog may have lost its holders
+		if shard.Collector.Layers > 0 {
+			t.Fatal("the audit deletes all that it finds, so it needs a cluster that has no layers")
+		}
+	}
 }
 
 // mainJob churns, and then waits for the other users and the cluster's health.

@@ -11,11 +11,15 @@ export async function admin(method, request = {}) {
   return body;
 }
 
+// visible spells out control characters, such as those that reverse the text after them.
+const spell = (c) => `\\u{${c.codePointAt(0).toString(16)}}`;
+const visible = (child) => (typeof child === "string" ? child.replace(/[\p{Cc}\p{Cf}]/gu, spell) : child);
+
 // el makes an element. Strings become text, never markup: users choose the names of hosts.
 export function el(name, className, ...children) {
   const e = document.createElement(name);
   if (className) e.className = className;
-  e.append(...children.filter((child) => child != null));
+  e.append(...children.filter((child) => child != null).map(visible));
   return e;
 }
 

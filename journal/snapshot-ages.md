@@ -1,0 +1,60 @@
+# A snapshot's age, and what a squash owes to a deletion
+
+## The problem
+
+An outside review made `prune --keep-last 1` delete the newest checkpoint twice, with no fault. A snapshot's time was
+the later of its token's and the node's. We had reasoned that "one wrong clock cannot make a snapshot look old", and
+missed that making one look *new* deletes its successor. A host that was 30 s fast was enough. And a squash published
+a new snapshot, so an old checkpoint became the newest. The same review deleted a snapshot during a squash, and the
+data lived on as a nameless copy.
+
+## Which clock
+
+These options were reasoned through, not measured.
+
+| Option | Why not |
+|---|---|
+| The node's clock alone | A leader that is a year behind makes `--older-than` delete what was just published. One that is a year ahead outranks everything for a year. |
+| A clock for each shard that never goes back | One wild moment then puts every later snapshot of the shard in the future. |
+| The token horizon | It is safe against one clock, but it lags by all the time that the shard had no leader. |
+| The earlier of the token and the node | A slow host chooses its age. |
+
+We chose the median of three: the node's clock, the token's, and the last time on which those two agreed to within a
+second, carried forward by the monotonic clock. It stores nothing, so a wild clock leaves no trace. In
+`internal/catalog/testdata/scripts/ages`, a node that is a year off either way and a host that is 4 minutes fast or 30
+slow each give an error of 0.
+
+The median can still be wrong in two ways. A host and a node that are wrong alike outvote the truth. And until some
+caller has agreed with a new leader, the horizon stands in as the third clock, so a slow host that is the only caller
+can backdate its snapshots by as much as the horizon lags.
+
+## Descent outranks clocks
+
+The row of a head layer remembers the time of its latest snapshot. A publish looks up its chain for the nearest such
+row, which is usually the parent, and comes at least a millisecond later. The layer outlives its snapshot, so deletion
+changes nothing. A forwarded `AddLayers` carries the time to the link. We first thought of asking the parent's shard
+at the publish, but that would make every fork depend on a second shard. The price is that a parent which is published
+only after its child was forwarded is ordered by the clocks alone. A time in the future spreads only to descendants,
+a millisecond each.
+
+A merged chain does not descend from the checkpoint before, so `Publish` has `follows`. It takes an ID and not a time,
+so that callers cannot choose an age. If that ID's shard is down, the publish goes on without it. A VM cannot take its
+checkpoint again, and the order is then wrong only if the median was wrong too.
+
+Siblings under a parent in the future tie, and so does a copy with its original. `prune` therefore counts a time, not
+a snapshot. Breaking ties by ID would have let a squash's copy push a real checkpoint out of the last N.
+
+## Squash and deletion
+
+`copy_of` gives the new snapshot the old one's time, and is refused if the old one is gone. The catalog cannot check
+that the content is the same, so a host can give its own snapshot the age of another with the same namespace and labels.
+
+That check leaves a gap, because the two snapshots may be on different shards, and we have no transactions across
+shards. So the deletion of the old snapshot is the point of decision: its tombstone records the copy that replaced it.
+A squash that finds another deletion there removes its copy, and a user who finds a squash there is told the new ID.
+A plain "was it already deleted?" would not do, because a squash whose reply was lost would take its own deletion for
+somebody else's, and delete the only copy. A copy that has a name is never removed: `prune` may have deleted the
+original just because its names had moved.
+
+Two cases remain. A squash that is killed between publishing and deleting leaves both snapshots. And a user who finds
+the copy in a listing, and deletes it in the instant between the squash's last look and its deletion, loses both.

@@ -1,0 +1,57 @@
+package layer
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"unsafe"
+)
+
+// DefaultIndexBudget is the most memory that Open spends on the indexes of one
+// chain. Whoever made the layers may be hostile, and two bytes of an index can
+// decode to 24. docs/layer-format.md says which chains fit.
+const DefaultIndexBudget = 768 << 20
+
+// ErrIndexTooLarge means that the indexes of a chain do not fit in their budget.
+var ErrIndexTooLarge = errors.New("the indexes of the chain need too much memory")
+
+// What each part of a decoded index is charged, in bytes. A file is charged for
+// more than it takes, which also bounds how many files a restore can create.
+const (
+	extentCost = int64(unsafe.Sizeof(extent{}))
+	chunkCost  = int64(unsafe.Sizeof(Chunk{}))
+	fileCost   = 4 << 10
+)
+
+// A budget is shared by the readers of a chain's indexes, who charge it before
+// they allocate. Nothing is given back, so a chain fits or does not, whatever
+// the order in which its indexes arrive.
+type budget struct {
+	limit int64
+	spent atomic.Int64
+}
+
+func (b *budget) charge(bytes int64) error {
+	if b.spent.Add(bytes) > b.limit {
+		return fmt.Errorf("%w: more than %d MiB", ErrIndexTooLarge, b.limit>>20)
+	}
+	return nil
+}
+
+// indexCost returns what a reader is charged for one layer.
+func indexCost(tail []byte, versions []*version) int64 {
+	cost := int64(len(tail))
+	for _, v := range versions {
+		cost += fileCost + int64(len(v.extents))*extentCost + int64(len(v.chunks))*chunkCost
+	}
+	return cost
+}
+
+// IndexCost returns how much of the budget the chain's first layers take.
+func (c *Chain) IndexCost(layers int) int64 {
+	var total int64
+	for _, cost := range c.costs[:layers] {
+		total += cost
+	}
+	return total
+}
