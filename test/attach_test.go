@@ -43,7 +43,11 @@ func pushDisk(w *world) *attached {
 		clear(data[4<<20:][:i*100_000])
 		w.check(os.WriteFile(a.disk, data, 0o600))
 		parent := a.snapshot
-		a.snapshot = w.cli(0, "push", "--parent="+parent, "disk="+a.disk)
+		args := []string{"push", "disk=" + a.disk}
+		if parent != "" {
+			args = append(args, "--parent", parent)
+		}
+		a.snapshot = w.cli(0, args...)
 		if parent != "" {
 			w.check(w.sdk.DeleteSnapshot(w.ctx, parent))
 		}

@@ -88,7 +88,10 @@ func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
 
 // push makes the next checkpoint, unless a signal ends it first.
 func (l *lineage) push(signal os.Signal) {
-	next, args := maps.Clone(l.files), []string{"push", "--namespace=files", "--part-size=8388608", "--parent=" + l.snapshot}
+	next, args := maps.Clone(l.files), []string{"push", "--namespace=files", "--part-size=8388608"}
+	if l.snapshot != "" {
+		args = append(args, "--parent="+l.snapshot)
+	}
 	add := func(name string, size int, diff bool) {
 		data, arg := l.change(name, size, diff)
 		next[name], args = data, append(args, arg)
