@@ -64,7 +64,14 @@ bench-peers: build system-packages ## Measure PEERS (both engines and plain Post
 	bin/peers $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(PEERS)
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
-	go test $(if $(V),-v) -timeout 0 ./model/... $(if $(LARGE),-large)
+	@$(MAKE) --no-print-directory --output-sync -j2 model-relink model-others
+
+# A process explores one model at a time, and relink takes as long as all the others.
+.PHONY: model-relink model-others
+model-relink:
+	go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./model $(if $(LARGE),-large)
+model-others:
+	go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore

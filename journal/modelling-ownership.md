@@ -6,7 +6,7 @@ The design of I13 to I15 had been checked in a model before any code was written
 
 One model of everything would not finish: `ownership` passes ten million states with two buckets and only one shard. So the questions are split. `ownership` has the record and treats recovery's rounds as one step. `relink` has the rounds and no record. `serial` has only the counter. The price is that nothing checks the record and the rounds together; the simulation and the fault tests must do that.
 
-## Holes in the first draft of the code
+## Holes in the first draft
 
 | Hole | How we knew | The variant that keeps it |
 |---|---|---|
@@ -22,4 +22,4 @@ One model of everything would not finish: `ownership` passes ten million states 
 
 Two of the new rules overlap with old ones. With the rule against resuming, `missingRefusesLink` no longer lost data, and with the rule for dropped chains, neither did `linkHoldsStay` or `dropIsNoChange`. We kept the old rules as slack. Those variants now remove the new rule too, so that they still show their faults.
 
-An operator who may accept a loss at any moment made `relink3A` five times as large (3.2 million states, against 0.6 million). That shape and the large ones therefore let the operator accept only once every shard has settled, which is what the runbook should say anyway. The other shapes keep the impatient operator.
+An operator who may accept a loss at any moment made `relink3A` five times as large (3.2 million states, against 0.6 million). That shape and the large ones therefore let the operator accept only once every shard has settled. The other shapes keep the impatient operator.
