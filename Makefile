@@ -12,7 +12,7 @@ NFPM := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
 .PHONY: bench plots build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
-.PHONY: alerts console release dist/tidemark
+.PHONY: conformance alerts console release dist/tidemark
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
@@ -75,6 +75,10 @@ model-others:
 
 power-cut: ## Cut the power under the local store, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore
+
+conformance: ## Run the store's conformance suite against each [[store]] of CONFIG=FILE, without the checks that match SKIP
+	@test -f "$(CONFIG)" || { echo "give CONFIG=FILE; docs/stores.md has an example"; exit 2; }
+	TIDEMARK_CONFORMANCE_CONFIG=$(abspath $(CONFIG)) go test -count=1 -v -run ConfiguredStores $(if $(SKIP),-skip '//$(SKIP)') ./internal/store
 
 seaweedfs: ## Run the store's conformance suite against SeaweedFS, which takes minutes to build
 	cd test/seaweedfs && go build -o ../../.tools/weed github.com/seaweedfs/seaweedfs/weed

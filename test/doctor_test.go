@@ -85,6 +85,15 @@ func doctorFindsFlaws(w *world) {
 			}
 		}
 	}
+	ignore := func(condition string) func(*http.Response) {
+		return func(r *http.Response) {
+			if r.Request.Header.Get(condition) != "" {
+				excuse("PUT", http.StatusPreconditionFailed)(r)
+			}
+		}
+	}
+	const expiry = `<LifecycleConfiguration><Rule><ID>old</ID><Status>Enabled</Status><Filter><Prefix>layers/a</Prefix></Filter>
+		<Expiration><Days>90</Days></Expiration></Rule></LifecycleConfiguration>`
 	answer := func(query string, status int, body string) func(*http.Response) {
 		return func(r *http.Response) {
 			if r.Request.URL.Query().Has(query) {
@@ -95,13 +104,16 @@ func doctorFindsFlaws(w *world) {
 	target, err := url.Parse(w.store.URL)
 	w.check(err)
 	for want, flaw := range map[string]func(*http.Response){
-		"a PUT can be create-only":                   excuse("PUT", http.StatusPreconditionFailed),
-		"a PUT is bound to its checksum":             excuse("PUT", http.StatusBadRequest),
-		"strangers and presigned URLs cannot delete": excuse("DELETE", http.StatusForbidden),
-		"the checksum is kept":                       func(r *http.Response) { r.Header.Del("X-Amz-Checksum-Sha256") },
-		"versioning is off":                          answer("versioning", http.StatusOK, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"),
-		"nodes can list":                             answer("list-type", http.StatusForbidden, ""),
-		"nodes can delete":                           answer("delete", http.StatusForbidden, ""),
+		"a PUT can be create-only":                     ignore("If-None-Match"),
+		"a PUT can be conditional on the ETag":         ignore("If-Match"),
+		"no lifecycle rule takes objects away":         answer("lifecycle", http.StatusOK, expiry),
+		"this machine's clock agrees with the store's": func(r *http.Response) { r.Header.Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)) },
+		"a PUT is bound to its checksum":               excuse("PUT", http.StatusBadRequest),
+		"strangers and presigned URLs cannot delete":   excuse("DELETE", http.StatusForbidden),
+		"the checksum is kept":                         func(r *http.Response) { r.Header.Del("X-Amz-Checksum-Sha256") },
+		"versioning is off":                            answer("versioning", http.StatusOK, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"),
+		"nodes can list":                               answer("list-type", http.StatusForbidden, ""),
+		"nodes can delete":                             answer("delete", http.StatusForbidden, ""),
 	} {
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.ModifyResponse = func(r *http.Response) error { flaw(r); return nil }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -70,7 +71,9 @@ func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.
 			return err
 		}
 		layers, _, err := store.Find(cmd.Context(), buckets)
-		if err != nil {
+		if errors.Is(err, store.ErrMissing) {
+			return fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
+		} else if err != nil {
 			return fmt.Errorf("looking for the repository: %w", err)
 		}
 		return run(cmd.Context(), c, layers, args)

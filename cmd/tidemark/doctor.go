@@ -19,8 +19,13 @@ func init() {
 		Use:   "doctor --config FILE",
 		Short: "Check a node's buckets and credential",
 		Long: `Doctor tries what Tidemark relies on in each bucket of a node's config: permissions,
-create-only PUT, checksums, and that versioning is off. It needs no running node. It
-writes and deletes two small objects of its own, under tidemark/doctor/.
+conditional PUTs, checksums, versioning, lifecycle rules, the marker and the clock. It
+needs no running node. It writes and deletes three small objects of its own, under
+tidemark/doctor/.
+
+The marker, tidemark/repository.json, says whose bucket this is. If it has been deleted,
+--restore-marker writes it again from what else is in the bucket. Give it the config
+that the nodes run with.
 
 If hosts have a key to the store, put it in TIDEMARK_HOST_ACCESS_KEY and
 TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overwrite.`,
@@ -28,12 +33,18 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 		Args:    cobra.NoArgs,
 	}
 	path := cmd.Flags().String("config", "tidemark.toml", "the node's configuration `file`")
+	restore := cmd.Flags().Bool("restore-marker", false, "first put back any marker that is missing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.Load(*path)
 		if err != nil {
 			return err
 		}
 		out, failed := cmd.OutOrStdout(), 0
+		if *restore {
+			if err := restoreMarkers(cmd.Context(), out, c); err != nil {
+				return err
+			}
+		}
 		for _, s := range c.Stores {
 			failed += printFindings(out, s.URL+"/"+s.Bucket, examineStore(cmd.Context(), s))
 		}
@@ -46,6 +57,21 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+func restoreMarkers(ctx context.Context, out io.Writer, c config.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	buckets, err := store.OpenAll(c.Stores)
+	if err != nil {
+		return err
+	}
+	restored, err := store.RestoreMarkers(ctx, buckets, c.Founders)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "restored %d of %d markers\n", restored, len(buckets))
+	return nil
 }
 
 func examineStore(ctx context.Context, s config.Store) []store.Finding {

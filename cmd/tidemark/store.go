@@ -25,7 +25,8 @@ The file has five keys:
   access_key = "..."
   secret_key = "..."
 
-With host_access_key and host_secret_key, it has a second key that can only read layers.`,
+With host_access_key and host_secret_key, it has a second key that can only read layers.
+With quota_kib, it refuses any PUT that does not fit beside the objects that it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			settings, err := config.LoadLocalStore(path)

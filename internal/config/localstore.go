@@ -13,6 +13,8 @@ type LocalStore struct {
 	// The hosts' key is optional. It can read layers, and do nothing else.
 	HostAccessKey string `toml:"host_access_key,omitempty"`
 	HostSecretKey string `toml:"host_secret_key,omitempty"`
+	// QuotaKiB bounds the size of all objects together. 0 is no bound.
+	QuotaKiB int64 `toml:"quota_kib,omitzero"`
 }
 
 // LoadLocalStore reads and checks a file.

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -67,7 +68,7 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 		if err == nil {
 			s.etagForm.Store(form)
 		}
-		if code(err) != minio.PreconditionFailed {
+		if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
 			return s.failed("replace", key, err)
 		}
 	}
@@ -98,8 +99,13 @@ func (s *s3) put(ctx context.Context, key string, data []byte, headers map[strin
 	if resp.StatusCode == http.StatusOK {
 		return versioned(resp.Header.Get("X-Amz-Version-Id"))
 	}
-	refusal := minio.ErrorResponse{StatusCode: resp.StatusCode}
+	return parseRefusal(resp.StatusCode, reply)
+}
+
+// parseRefusal makes the client's kind of error from a reply that went past the client.
+func parseRefusal(status int, reply []byte) minio.ErrorResponse {
+	refusal := minio.ErrorResponse{StatusCode: status}
 	_ = xml.Unmarshal(reply, &refusal) // the status is enough
-	refusal.Message = strings.TrimSpace(resp.Status + " " + refusal.Code + " " + refusal.Message)
+	refusal.Message = strings.TrimSpace(fmt.Sprintf("status %d %s %s", status, refusal.Code, refusal.Message))
 	return refusal
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -41,22 +42,28 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 	e := &examination{s3: bucket.(*s3), key: "tidemark/doctor/" + rand.Text(), data: []byte(rand.Text())}
 	e.spare, e.sum = e.key+"-spare", sha256.Sum256(e.data)
 	if err := e.upload(ctx, e.key, e.data, http.StatusOK); err != nil {
-		return []Finding{{"a presigned PUT works", fmt.Errorf("%w; check the URL, the keys, and that the bucket exists", err)}}
+		return []Finding{{"a presigned PUT works", e.explain(err)}}
 	}
+	probe := newProbe(bucket)
+	probe.key = e.key + "-probe"
 	findings := []Finding{
 		{"a presigned PUT works", nil},
 		{"a presigned GET works", e.download(ctx)},
-		{"a PUT can be create-only", e.createOnly(ctx)},
+		{"a PUT can be create-only", cmp.Or(probe.createOnly(ctx), e.createOnly(ctx))},
+		{"a PUT can be conditional on the ETag", probe.ifMatch(ctx)},
 		{"a PUT is bound to its checksum", e.checksumBinds(ctx)},
 		{"the checksum is kept", e.checksumKept(ctx)},
 		{"nodes can list", e.lists(ctx)},
 		{"versioning is off", e.unversioned(ctx)},
+		{"no lifecycle rule takes objects away", e.checkRules(ctx)},
+		{"the marker is there, if the bucket is in use", e.marked(ctx)},
+		{"this machine's clock agrees with the store's", wrongClock(bucket, clockWarning)},
 		{"strangers and presigned URLs cannot delete", e.closed(ctx)},
 	}
 	if hosts != nil {
 		findings = append(findings, Finding{"hosts cannot delete or overwrite", e.harmless(ctx, *hosts)})
 	}
-	return append(findings, Finding{"nodes can delete", e.deletes(ctx)})
+	return append(findings, Finding{"nodes can delete", e.deletes(ctx, probe.key)})
 }
 
 // send returns no error that has the URL, because a presigned one is a secret.
@@ -79,11 +86,27 @@ func send(ctx context.Context, method string, t Transfer, body []byte) (status i
 
 // expect sends a request, and wants one status.
 func expect(ctx context.Context, method string, t Transfer, body []byte, want int) error {
-	status, _, err := send(ctx, method, t, body)
+	status, reply, err := send(ctx, method, t, body)
 	if err == nil && status != want {
-		err = fmt.Errorf("a %s got status %d, not %d", method, status, want)
+		err = fmt.Errorf("a %s got %w, not %d", method, parseRefusal(status, reply), want)
 	}
 	return err
+}
+
+// explain says what the failure of the very first request is likely to mean.
+func (e *examination) explain(err error) error {
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	switch cause := e.classify(reply); {
+	case errors.Is(cause, ErrFull):
+		return advise(cause, "delete snapshots, or raise its quota")
+	case errors.Is(cause, ErrRegion):
+		return cause
+	case reply.StatusCode == http.StatusNotFound:
+		return advise(err, "check that the bucket exists, and that addressing suits the store")
+	case reply.StatusCode == http.StatusForbidden:
+		return advise(err, "check the keys and this machine's clock, and allow s3:PutObject")
+	}
+	return advise(err, "check url and addressing")
 }
 
 // advise adds what to do to an error.
@@ -125,7 +148,7 @@ func (e *examination) checksumBinds(ctx context.Context) error {
 }
 
 func (e *examination) checksumKept(ctx context.Context) error {
-	info, err := e.core.StatObject(ctx, e.bucket, e.key, minio.StatObjectOptions{Checksum: true})
+	info, err := e.core.StatObject(ctx, e.bucket, e.prefix+e.key, minio.StatObjectOptions{Checksum: true})
 	if err == nil && info.ChecksumSHA256 != boundTo(0, e.sum)[checksumHeader] {
 		err = errors.New("a HEAD does not return it, so sealing would have to read every byte of every layer")
 	}
@@ -137,15 +160,26 @@ func (e *examination) lists(ctx context.Context) error {
 	if err == nil && (len(objects) == 0 || objects[0].Key != e.key) {
 		err = errors.New("a new object is not listed")
 	}
-	return advise(err, "allow s3:ListBucket")
+	if err != nil && strings.Contains(e.where, "://"+e.bucket+".") {
+		return advise(err, `take the bucket's name out of url, and set addressing = "virtual-hosted"`)
+	}
+	return adviseIfDenied(err, "allow s3:ListBucket")
 }
 
 func (e *examination) unversioned(ctx context.Context) error {
-	versioning, err := e.core.GetBucketVersioning(ctx, e.bucket)
-	if err == nil && versioning.Status != "" {
-		return fmt.Errorf("it is %s, so deleted bytes may be kept, and paid for; use a bucket that was never versioned", strings.ToLower(versioning.Status))
+	err := e.CheckVersioning(ctx)
+	if errors.Is(err, ErrVersioned) {
+		return advise(err, "docs/stores.md says what to do")
 	}
-	return advise(err, "allow s3:GetBucketVersioning")
+	return adviseIfDenied(err, "allow s3:GetBucketVersioning")
+}
+
+func (e *examination) marked(ctx context.Context) error {
+	_, err := readMarker(ctx, e.s3)
+	if !errors.Is(err, ErrMissing) {
+		return err
+	}
+	return checkUnused(ctx, e.s3)
 }
 
 func (e *examination) closed(ctx context.Context) error {
@@ -167,8 +201,8 @@ func (e *examination) harmless(ctx context.Context, c config.Store) error {
 		return err
 	}
 	hosts := bucket.(*s3)
-	_, overwritten := hosts.core.PutObject(ctx, e.bucket, e.key, bytes.NewReader(nil), 0, "", "", minio.PutObjectOptions{DisableContentSha256: true})
-	for verb, err := range map[string]error{"overwrite": overwritten, "delete": hosts.core.RemoveObject(ctx, e.bucket, e.key, minio.RemoveObjectOptions{})} {
+	_, overwritten := hosts.core.PutObject(ctx, e.bucket, e.prefix+e.key, bytes.NewReader(nil), 0, "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	for verb, err := range map[string]error{"overwrite": overwritten, "delete": hosts.core.RemoveObject(ctx, e.bucket, e.prefix+e.key, minio.RemoveObjectOptions{})} {
 		if err == nil {
 			return fmt.Errorf("their key could %s an object; apply the policy in docs/security.md", verb)
 		} else if code(err) != minio.AccessDenied {
@@ -181,9 +215,9 @@ func (e *examination) harmless(ctx context.Context, c config.Store) error {
 	return nil
 }
 
-func (e *examination) deletes(ctx context.Context) error {
-	if err := errors.Join(e.Delete(ctx, []string{e.key, e.spare})...); err != nil {
-		return advise(err, "allow s3:DeleteObject")
+func (e *examination) deletes(ctx context.Context, probeKey string) error {
+	if err := cmp.Or(e.Delete(ctx, []string{e.key, e.spare, probeKey})...); err != nil {
+		return adviseIfDenied(err, "allow s3:DeleteObject on the objects, and for Ceph on the bucket itself too")
 	}
 	if err := e.Verify(ctx, e.key, int64(len(e.data)), e.sum); !errors.Is(err, ErrMissing) {
 		return errors.Join(errors.New("a deleted object is not said to be missing"), err)

@@ -70,12 +70,8 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 // markUnused writes the marker of a bucket that has never had one. A missing
 // marker does not prove that, and the race for it needs create-only writes.
 func markUnused(ctx context.Context, bucket Bucket, m marker) error {
-	users, err := repositoriesIn(ctx, bucket)
-	if err != nil {
-		return err
-	}
-	if len(users) > 0 {
-		return fmt.Errorf("store %d has objects of repository %s, but no %s; %s", m.Bucket+1, users[0], markerKey, restoreAdvice)
+	if err := checkUnused(ctx, bucket); err != nil {
+		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
 	}
 	if err := newProbe(bucket).run(ctx); err != nil {
 		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
@@ -151,7 +147,15 @@ func repositoriesIn(ctx context.Context, bucket Bucket) ([]ids.Repository, error
 	return found, nil
 }
 
-const restoreAdvice = "remove any lifecycle rule that expires objects, and run tidemark doctor --restore-marker"
+// checkUnused is for a bucket with no marker. It fails if the bucket must have had one.
+func checkUnused(ctx context.Context, bucket Bucket) error {
+	users, err := repositoriesIn(ctx, bucket)
+	if err != nil || len(users) == 0 {
+		return err
+	}
+	return fmt.Errorf("it has objects of repository %s, but no %s; remove any lifecycle rule that expires objects, and run tidemark doctor --restore-marker",
+		users[0], markerKey)
+}
 
 // RestoreMarkers writes the markers that are missing, and returns how many were.
 // The other objects in the buckets must show that they are one repository's.

@@ -76,7 +76,7 @@ func (g *guard) probe(ctx context.Context) error {
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
-		cause := cmp.Or(g.wrongClock(clockLimit), g.silent.after(patience), g.unchecked.after(patience))
+		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(patience), g.unchecked.after(patience))
 		if cause != nil {
 			return g.refuse(cause)
 		}
@@ -84,8 +84,8 @@ func (l *Layers) Unusable() error {
 	return nil
 }
 
-func (g *guard) wrongClock(limit time.Duration) error {
-	ahead := g.ClockOffset().Round(time.Second)
+func wrongClock(bucket Bucket, limit time.Duration) error {
+	ahead := bucket.ClockOffset().Round(time.Second)
 	switch {
 	case ahead > limit:
 		return fmt.Errorf("this node's clock is %v ahead of the store's", ahead)
@@ -262,7 +262,7 @@ func (m *monitor) report() {
 	}
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
-	m.problem("store_clock_skew", m.wrongClock(clockWarning),
+	m.problem("store_clock_skew", wrongClock(m, clockWarning),
 		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests, and its shards go to other nodes.")
 	m.problem("bucket_unchecked", unprobed,
 		"This node writes and deletes nothing until it can probe the bucket. Run tidemark doctor with its config.")

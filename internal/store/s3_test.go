@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/BurntSushi/toml"
+
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -40,6 +42,35 @@ func scripted(t *testing.T, handler http.HandlerFunc) store.Bucket {
 
 func TestS3OnTheLocalStore(t *testing.T) {
 	storetest.Run(t, connect(t, localtest.Bucket(t)))
+}
+
+func TestS3UnderAPrefix(t *testing.T) {
+	whole := localtest.Bucket(t)
+	folder := whole
+	folder.Prefix = "team/a b"
+	bucket := connect(t, folder)
+	if err := bucket.Create(t.Context(), "key", []byte("inside")); err != nil {
+		t.Fatal(err)
+	}
+	if data, _, err := connect(t, whole).Read(t.Context(), "team/a b/key"); string(data) != "inside" {
+		t.Errorf("under the prefix there is %q (%v)", data, err)
+	}
+	storetest.Run(t, bucket)
+}
+
+// TestS3OnConfiguredStores is run by `make conformance`.
+func TestS3OnConfiguredStores(t *testing.T) {
+	path := os.Getenv("TIDEMARK_CONFORMANCE_CONFIG")
+	if path == "" {
+		t.Skip("TIDEMARK_CONFORMANCE_CONFIG names no file with [[store]] tables")
+	}
+	var file struct{ Store []config.Store }
+	if _, err := toml.DecodeFile(path, &file); err != nil || len(file.Store) == 0 {
+		t.Fatalf("%s has no [[store]] table (%v)", path, err)
+	}
+	for _, c := range file.Store {
+		t.Run(c.Bucket, func(t *testing.T) { storetest.Run(t, connect(t, c)) })
+	}
 }
 
 func TestCurlCanTransfer(t *testing.T) {

@@ -27,12 +27,14 @@ type gateway struct {
 	bucket string
 	policy []byte // if hosts have a key
 	files  *files
+	quota  *quota
 	posix  *posix.Posix
 	writes *semaphore.Weighted
 }
 
 var (
 	errNoSuchKey = s3err.GetAPIError(s3err.ErrNoSuchKey)
+	errQuota     = s3err.GetAPIError(s3err.ErrQuotaExceeded)
 	errExists    = s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 )
 
@@ -90,16 +92,22 @@ func (g *gateway) PutObject(_ context.Context, in s3response.PutObjectInput) (ou
 		return out, err
 	}
 	when := condition{replace: in.IfNoneMatch == nil, etag: backend.GetStringFromPtr(in.IfMatch)}
-	err = g.files.put(*in.Key, body, *in.ContentLength, when, func(size int64, sum []byte) error {
+	accept := func(size int64, sum []byte) error {
 		out = s3response.PutObjectOutput{ETag: *etag(sum), Size: &size, ChecksumSHA256: checksum(sum)}
 		return asDeclared(size, sum, *in.ContentLength, in.ChecksumSHA256)
-	})
-	switch err {
-	case fs.ErrExist:
+	}
+	err = g.quota.write(*in.Key, *in.ContentLength, func() error { return g.files.put(*in.Key, body, *in.ContentLength, when, accept) })
+	switch {
+	case err == errQuota:
+		// A client that is still sending may never read the reply.
+		_, _ = io.Copy(io.Discard, body)
+	case diskFull(err):
+		err = s3err.GetAPIError(s3err.ErrNoSpaceLeftOnDevice)
+	case err == fs.ErrExist:
 		err = errExists
-	case fs.ErrNotExist:
+	case err == fs.ErrNotExist:
 		err = errNoSuchKey
-	case errStale:
+	case err == errStale:
 		err = s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	}
 	if err != nil {
@@ -196,7 +204,17 @@ func (g *gateway) DeleteObject(_ context.Context, in *s3.DeleteObjectInput) (*s3
 	if in.IfMatch != nil {
 		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
 	}
-	return &s3.DeleteObjectOutput{}, g.files.remove(*in.Key)[0]
+	return &s3.DeleteObjectOutput{}, g.remove(*in.Key)[0]
+}
+
+func (g *gateway) remove(keys ...string) []error {
+	errs := g.files.remove(keys...)
+	for i, err := range errs {
+		if err == nil {
+			g.quota.removed(keys[i])
+		}
+	}
+	return errs
 }
 
 func (g *gateway) DeleteObjects(_ context.Context, in *s3.DeleteObjectsInput) (s3response.DeleteResult, error) {
@@ -205,7 +223,7 @@ func (g *gateway) DeleteObjects(_ context.Context, in *s3.DeleteObjectsInput) (s
 	for i, o := range in.Delete.Objects {
 		keys[i] = backend.GetStringFromPtr(o.Key)
 	}
-	for i, err := range g.files.remove(keys...) {
+	for i, err := range g.remove(keys...) {
 		if o := in.Delete.Objects[i]; err != nil {
 			result.Error = append(result.Error, s3err.ObjectDeleteError(o.Key, nil, err))
 		} else {

@@ -74,6 +74,10 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 	}
 	writes := semaphore.NewWeighted(int64(min(maxWrites, maxConnections/2)))
 	backend := &gateway{bucket: c.Bucket, files: objects, posix: plain, writes: writes}
+	backend.quota, err = newQuota(objects.bucket, c.QuotaKiB<<10)
+	if err != nil {
+		return err
+	}
 	if c.HostAccessKey != "" {
 		backend.policy = store.Policy(c.Bucket, c.AccessKey, c.HostAccessKey)
 	}

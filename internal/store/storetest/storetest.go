@@ -24,7 +24,8 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// Run checks all that store.Bucket promises. The bucket need not be empty.
+// Run checks all that store.Bucket promises. The bucket need not be empty, and
+// Run removes what it has written.
 func Run(t *testing.T, b store.Bucket) {
 	for name, check := range map[string]func(trial){
 		"Create":              trial.create,
@@ -38,12 +39,15 @@ func Run(t *testing.T, b store.Bucket) {
 		"ChurnInOnePrefix":    trial.churn,
 		"PresignedTransfers":  trial.transfers,
 		"PresignedPutIsBound": trial.boundPut,
+		"PutChecksBytes":      trial.checkedPut,
 		"PresignedURLExpires": trial.expiry,
 		"Cancelled":           trial.cancelled,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check(trial{T: t, Bucket: b, ctx: t.Context(), prefix: "storetest/" + rand.Text() + "/"})
+			one := trial{T: t, Bucket: b, ctx: t.Context(), prefix: "storetest/" + rand.Text() + "/"}
+			defer one.cleanUp()
+			check(one)
 		})
 	}
 }
@@ -54,6 +58,17 @@ type trial struct {
 	store.Bucket
 	ctx    context.Context
 	prefix string
+}
+
+func (t trial) cleanUp() {
+	left, _ := t.listAll(t.prefix, "")
+	for some := range slices.Chunk(left, 1000) {
+		var keys []string
+		for _, o := range some {
+			keys = append(keys, o.Key)
+		}
+		t.want("clean up", errors.Join(t.Delete(t.ctx, keys)...), nil)
+	}
 }
 
 func (t trial) want(what string, got, want error) {
@@ -141,9 +156,9 @@ func (t trial) delete() {
 	kept, gone := t.prefix+"kept", t.prefix+"gone & <escaped>"
 	t.want("create", errors.Join(t.Create(t.ctx, kept, []byte("k")), t.Create(t.ctx, gone, []byte("g"))), nil)
 	for range 2 {
-		errs := t.Delete(t.ctx, []string{gone, t.prefix + "never", gone})
-		if len(errs) != 3 || errors.Join(errs...) != nil {
-			t.Fatalf("delete: got %v, want three times nil", errs)
+		errs := t.Delete(t.ctx, []string{gone, t.prefix + "never"}) // a key that is named twice crashes Ceph 16
+		if len(errs) != 2 || errors.Join(errs...) != nil {
+			t.Fatalf("delete: got %v, want twice nil", errs)
 		}
 	}
 	if errs := t.Delete(t.ctx, nil); len(errs) != 0 {
@@ -287,7 +302,6 @@ func (t trial) boundPut() {
 		}
 		t.wantMissing(key)
 	}
-	refused("other bytes", put, other)
 	refused("too few bytes", put, data[:7])
 	refused("too many bytes", put, append(other, 0))
 	refused("another key", store.Transfer{URL: strings.Replace(put.URL, "/key", "/kez", 1), Headers: put.Headers}, data)
@@ -307,6 +321,16 @@ func (t trial) boundPut() {
 			refused("no "+name, changed, data)
 		}
 	}
+}
+
+// checkedPut is the one check that a store may fail. Sealing then reads every byte.
+func (t trial) checkedPut() {
+	key := t.prefix + "key"
+	put := t.presignPut(key, []byte("declared"), time.Hour)
+	if status, reply := t.send(http.MethodPut, put, []byte("imposter")); status/100 != 4 {
+		t.Fatalf("PUT with other bytes: got %d %s, want a refusal", status, reply)
+	}
+	t.wantMissing(key)
 }
 
 func (t trial) expiry() {

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func fillUp(b *memoryBucket) {
+	b.with(func() {
+		b.quota = 10 * testBallast
+		b.fill()
+	})
+}
+
+func piecesLeft(b *memoryBucket) (count int) {
+	b.with(func() {
+		for piece := range ballastPieces {
+			if b.objects[pieceKey(piece)] != nil {
+				count++
+			}
+		}
+	})
+	return count
+}
+
+func TestAFullBucketCanBeEmptied(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
+		nodes := []*testNode{first}
+		for range 9 {
+			nodes = append(nodes, startNode(t, first.Repository(), b))
+		}
+		fillUp(b)
+		wantError(t, "a record and a claim", errors.Join(first.advance(), first.claimSerials()), nil)
+		time.Sleep(patience)
+		nodes = append(nodes, startNode(t, first.Repository(), b))
+		time.Sleep(patience)
+		for range 100 {
+			for _, n := range nodes {
+				n.wantProblems("bucket_full")
+				n.wantUsable(true)
+				wantError(t, "an upload", n.allowUpload(1), ErrFull)
+				wantError(t, "a backup", n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x")), ErrFull)
+				wantError(t, "a record", n.advance(), nil)
+			}
+			time.Sleep(time.Minute)
+		}
+		if left := piecesLeft(b); left < ballastPieces-1 {
+			t.Errorf("%d pieces are left, although one makes room for all nodes", left)
+		}
+
+		wantError(t, "a deletion", nodes[len(nodes)-1].deleteFrom(0), nil)
+		time.Sleep(3 * patience)
+		for _, n := range nodes {
+			n.wantWorking()
+		}
+		if left := piecesLeft(b); left != ballastPieces {
+			t.Errorf("only %d pieces are back", left)
+		}
+	})
+}
+
+func TestBallastOutlastsUploadsInFlight(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
+		second := startNode(t, first.Repository(), b)
+		fillUp(b)
+		b.with(func() { b.greedy = true })
+		for began := time.Now(); time.Since(began) < transferLife+time.Minute; time.Sleep(time.Second) {
+			wantError(t, "a record", errors.Join(first.advance(), second.advance()), ErrFull)
+		}
+		b.with(func() { b.greedy = false })
+		time.Sleep(10 * time.Minute)
+		wantError(t, "a record, once all upload URLs have expired", first.advance(), nil)
+	})
+}
+
+func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
+		second := startNode(t, first.Repository(), b)
+		b.with(func() { b.quota = b.used() + testBallast/2 })
+		wantError(t, "an upload that fits, and is abandoned", first.allowUpload(testBallast/4), nil)
+		time.Sleep(2 * probeEvery)
+		first.wantProblems()
+
+		wantError(t, "an upload that does not fit", first.allowUpload(testBallast), nil)
+		time.Sleep(3 * patience)
+		first.wantProblems("bucket_full")
+		second.wantProblems("bucket_full")
+	})
+}
+
+func TestLostBallastComesBackAndStopsNoUpload(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
+		for _, key := range []string{pieceKey(7), wholeKey} {
+			b.with(func() { delete(b.objects, key) })
+			for range 2 * probeEvery / time.Second {
+				n.wantWorking()
+				time.Sleep(time.Second)
+			}
+		}
+		if left := piecesLeft(b); left != ballastPieces {
+			t.Errorf("only %d pieces are there", left)
+		}
+	})
+}

@@ -1,0 +1,320 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const testBallast = 16 << 10
+
+var founders = []string{"http://founder"}
+
+// A testNode is a Layers with its monitor.
+type testNode struct {
+	*Layers
+	t      *testing.T
+	health health.Registry
+	ended  chan error
+	stop   context.CancelFunc
+}
+
+// found makes a repository, which has an ownership record in each bucket.
+func found(t *testing.T, buckets ...Bucket) ids.Repository {
+	t.Helper()
+	l, err := Claim(t.Context(), buckets, founders)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, "check", l.Check(t.Context()), nil)
+	wantError(t, "write the first record", (&testNode{Layers: l, t: t}).advance(), nil)
+	return l.Repository()
+}
+
+func startNode(t *testing.T, repository ids.Repository, buckets ...Bucket) *testNode {
+	ctx, stop := context.WithCancel(t.Context())
+	n := &testNode{Layers: NewLayers(repository, buckets), t: t, ended: make(chan error, 1), stop: stop}
+	go func() {
+		n.ended <- n.Monitor(ctx, MonitorOptions{Health: &n.health, Log: slog.New(slog.DiscardHandler), BallastSize: testBallast})
+	}()
+	time.Sleep(time.Second)
+	return n
+}
+
+// onOneBucket runs a test in virtual time, with a node that has just started.
+func onOneBucket(t *testing.T, test func(*testing.T, *memoryBucket, *testNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newMemoryBucket()
+		test(t, b, startNode(t, found(t, b), b))
+	})
+}
+
+// advance writes the next ownership record, as a shard's leader does.
+func (n *testNode) advance() error {
+	read, err := n.ReadRecords(n.t.Context(), 0)
+	if err != nil {
+		return err
+	}
+	return n.WriteRecords(n.t.Context(), 0, read, []byte(rand.Text()))
+}
+
+func (n *testNode) claimSerials() error {
+	_, err := n.ClaimSerials(n.t.Context(), 0, 0)
+	return err
+}
+
+func layerOfSize(size int64) catalog.Layer {
+	return catalog.Layer{ID: ids.Layer{Serial: 1}, Spec: catalog.Spec{Size: size, SHA256: sha256.Sum256(make([]byte, size))}}
+}
+
+func (n *testNode) allowUpload(size int64) error {
+	layer := layerOfSize(size)
+	_, err := n.PresignPut(layer, [][32]byte{layer.Spec.SHA256})
+	return err
+}
+
+func (n *testNode) deleteFrom(bucket int) error {
+	return n.buckets[bucket].Delete(n.t.Context(), []string{"layers/filler"})[0]
+}
+
+// wantProblems also checks that the monitor still runs.
+func (n *testNode) wantProblems(kinds ...string) {
+	n.t.Helper()
+	var got []string
+	for _, p := range n.health.Problems() {
+		got = append(got, p.Kind)
+	}
+	if strings.Join(got, " ") != strings.Join(kinds, " ") {
+		n.t.Errorf("the problems are %v, want %v", n.health.Problems(), kinds)
+	}
+	if len(n.ended) > 0 {
+		n.t.Fatalf("the monitor has stopped the node: %v", <-n.ended)
+	}
+}
+
+func (n *testNode) wantUsable(want bool) {
+	n.t.Helper()
+	if err := n.Unusable(); (err == nil) != want {
+		n.t.Errorf("Unusable says %v", err)
+	}
+}
+
+func (n *testNode) wantWorking() {
+	n.t.Helper()
+	n.wantProblems()
+	n.wantUsable(true)
+	wantError(n.t, "using the bucket", errors.Join(n.advance(), n.claimSerials(), n.allowUpload(0), n.deleteFrom(0)), nil)
+}
+
+// wantShut checks that all is refused that needs the right bucket, and that no refusal decides anything.
+func (n *testNode) wantShut() {
+	n.t.Helper()
+	ctx, layer := n.t.Context(), layerOfSize(1)
+	errs := map[string]error{
+		"a record": n.advance(), "a claim": n.claimSerials(), "an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
+		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Revoke(ctx, "x", "y"),
+	}
+	_, errs["a verification"] = n.Verify(ctx, []catalog.Layer{layer})
+	_, errs["a look"] = n.Present(ctx, []catalog.Layer{layer})
+	_, _, errs["a listing"] = n.List(ctx, layer.ID, len(n.buckets)-1)
+	for what, err := range errs {
+		if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrExists) {
+			n.t.Errorf("%s: got %v, want a refusal that decides nothing", what, err)
+		}
+	}
+	_, err := n.PresignGet(layer)
+	wantError(n.t, "a download URL", err, nil)
+}
+
+func TestNothingIsTrustedUntilAllBucketsAreChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newMemoryBucket(), newMemoryBucket()
+		repository := found(t, first, second)
+		first.readOnly = true
+		n := startNode(t, repository, first, second)
+		n.wantShut()
+		n.wantUsable(true)
+		_, err := n.ReadRecords(t.Context(), 0)
+		wantError(t, "reading the records", err, nil)
+
+		time.Sleep(time.Minute)
+		n.wantShut()
+		n.wantUsable(false)
+		n.wantProblems("bucket_unchecked")
+		first.with(func() { first.readOnly = false })
+		time.Sleep(time.Second)
+		n.wantWorking()
+	})
+}
+
+func TestAStoreThatMishandlesAConditionIsRefused(t *testing.T) {
+	for name, flaw := range map[string]func(*memoryBucket) *bool{
+		"ignores If-None-Match":  func(b *memoryBucket) *bool { return &b.ignoresCreateOnly },
+		"ignores If-Match":       func(b *memoryBucket) *bool { return &b.ignoresIfMatch },
+		"refuses the right ETag": func(b *memoryBucket) *bool { return &b.refusesIfMatch },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
+				unused := newMemoryBucket()
+				*flaw(unused) = true
+				_, err := Claim(t.Context(), []Bucket{unused}, founders)
+				wantError(t, "founding", err, ErrUnfit)
+				if len(unused.objects) > 0 {
+					t.Errorf("a refused founding left %d objects", len(unused.objects))
+				}
+
+				b.with(func() { *flaw(b) = true })
+				started := startNode(t, running.Repository(), b)
+				started.wantShut()
+				time.Sleep(2 * probeEvery)
+				for _, n := range []*testNode{running, started} {
+					n.wantProblems("bucket_ignores_conditions")
+					if n.advance() == nil || n.claimSerials() == nil || n.deleteFrom(0) == nil {
+						t.Error("a node still relies on the bucket")
+					}
+				}
+				b.with(func() { *flaw(b) = false })
+				time.Sleep(patience)
+				running.wantWorking()
+				started.wantWorking()
+			})
+		})
+	}
+}
+
+func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
+		b.with(func() {
+			b.versioned = true
+			b.hidesVersioningSetting = true
+		})
+		wantError(t, "a claim", n.claimSerials(), ErrVersioned)
+		b.with(func() { b.objects["layers/filler"] = []byte("x") })
+		time.Sleep(patience)
+		n.wantProblems("bucket_versioned")
+		if n.deleteFrom(0) == nil {
+			t.Error("a deletion counts")
+		}
+		b.with(func() {
+			if b.objects["layers/filler"] == nil {
+				t.Error("a deletion was sent, which only hides the object")
+			}
+		})
+		wantError(t, "what needs no condition", errors.Join(n.allowUpload(0), n.Revoke(t.Context(), "x", "y"), n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x"))), nil)
+		b.with(func() { b.versioned = false })
+		time.Sleep(patience)
+		n.wantWorking()
+	})
+}
+
+func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
+		b.with(func() { b.down = true })
+		time.Sleep(patience - time.Second)
+		n.wantUsable(true)
+		time.Sleep(patience)
+		n.wantUsable(false)
+		n.wantProblems("store_unreachable")
+		b.with(func() { b.down = false })
+		time.Sleep(time.Second)
+		n.wantWorking()
+
+		for offset, usable := range map[time.Duration]bool{3 * time.Minute: true, -3 * time.Minute: true, time.Hour: false, -time.Hour: false} {
+			b.with(func() { b.offset = offset })
+			time.Sleep(patience)
+			n.wantProblems("store_clock_skew")
+			n.wantUsable(usable)
+		}
+	})
+}
+
+func TestFalse404sStopNoNode(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
+		b.with(func() { b.false404s = 3 })
+		for range 100 {
+			running.wantWorking()
+			time.Sleep(100 * time.Millisecond)
+		}
+		running.stop()
+		b.with(func() { b.false404s = 100 })
+		started := startNode(t, running.Repository(), b)
+		time.Sleep(10 * time.Minute)
+		started.wantWorking()
+	})
+}
+
+func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newMemoryBucket(), newMemoryBucket()
+		repository := found(t, first, second)
+		running := startNode(t, repository, first, second)
+		layer := ids.Layer{Serial: 1}
+		home := []*memoryBucket{first, second}[layer.Bucket(2)]
+		home.with(func() { home.objects[repository.Key(layer)] = []byte("x") })
+		first.with(func() { delete(first.objects, markerKey) })
+		second.with(func() { delete(second.objects, markerKey) })
+
+		started := startNode(t, repository, first, second)
+		time.Sleep(time.Minute)
+		running.wantProblems("bucket_marker_missing", "bucket_marker_missing")
+		wantError(t, "on the node that was running", running.advance(), nil)
+		started.wantProblems("bucket_marker_missing", "bucket_marker_missing")
+		started.wantShut()
+		if _, err := Claim(t.Context(), []Bucket{first, second}, founders); err == nil || errors.Is(err, ErrForeign) {
+			t.Errorf("a node with an empty directory got %v, and should wait", err)
+		}
+
+		for what, buckets := range map[string][]Bucket{"another order": {second, first}, "an empty bucket": {first, newMemoryBucket()}} {
+			_, err := RestoreMarkers(t.Context(), buckets, founders)
+			wantError(t, "restoring with "+what, err, ErrForeign)
+		}
+		if restored, err := RestoreMarkers(t.Context(), []Bucket{first, second}, founders); restored != 2 || err != nil {
+			t.Fatalf("restored %d markers: %v", restored, err)
+		}
+		time.Sleep(patience)
+		running.wantWorking()
+		started.wantWorking()
+	})
+}
+
+func TestTheWrongBucket(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
+		another := newMemoryBucket()
+		found(t, another)
+		for what, wrong := range map[string]Bucket{"an empty bucket": newMemoryBucket(), "another repository's": another} {
+			n := startNode(t, running.Repository(), wrong)
+			n.wantShut()
+			wantError(t, "starting on "+what, <-n.ended, ErrForeign)
+		}
+		b.with(func() { b.objects = another.objects })
+		time.Sleep(patience)
+		running.wantProblems("bucket_foreign")
+		running.wantShut()
+	})
+}
+
+// The numbers are those of the request bill in docs/stores.md.
+func TestWhatAnIdleNodeAsksOfABucket(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, _ *testNode) {
+		b.with(func() {
+			b.reads = 0
+			b.writes = 0
+		})
+		time.Sleep(time.Hour)
+		b.with(func() {
+			if b.reads > 62*60 || b.writes > 6*60 {
+				t.Errorf("in an hour it made %d reads, and %d writes and listings", b.reads, b.writes)
+			}
+		})
+	})
+}
