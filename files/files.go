@@ -49,6 +49,7 @@ type job struct {
 	partSize int64
 	tempDir  string
 	progress Progress
+	onHold   func(*client.Hold) // may be nil; see PushOptions
 
 	open []*os.File
 }
@@ -125,6 +126,14 @@ func (j *job) publish(ctx context.Context, parent string, objects []*layer.Objec
 	snapshot, err := draft.PublishWith(ctx, o)
 	if err != nil {
 		return nil, fmt.Errorf("publishing: %w", err)
+	}
+	if j.onHold != nil {
+		// The draft still protects the chain, even if the snapshot is already deleted.
+		hold, err := j.host.PinLayer(ctx, draft.Head())
+		if err != nil {
+			return snapshot, fmt.Errorf("holding the new chain: %w", err)
+		}
+		j.onHold(hold)
 	}
 	return snapshot, nil
 }

@@ -47,15 +47,19 @@ type PushOptions struct {
 	// IndexBudget is the memory that readers have for the indexes of the new
 	// chain. The default is layer.DefaultIndexBudget.
 	IndexBudget int64
+	// OnHold, if set, is given a hold on the new chain, which it must see released.
+	// A VM needs one for its next diff, and pinning after Push could come too late.
+	OnHold func(*client.Hold)
 }
 
 // Push publishes files as a snapshot, and stores only the blocks that differ
 // from the parent's. If the parent's chain is full, the new snapshot gets a
 // squashed copy of its upper half; the parent stays as it is.
 //
-// A snapshot comes with an error only if a hold could not be released yet.
+// A snapshot comes with an error only if a hold could not be taken for OnHold,
+// or not be released yet.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
-	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress}
+	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold}
 	defer j.close()
 	inputs, unchanged, err := j.openAll(o.Files)
 	if err != nil {

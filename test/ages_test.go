@@ -223,7 +223,8 @@ func TestAgesWithWrongClocks(t *testing.T) {
 		w.check(os.WriteFile(clockFile, []byte(offset), 0o600))
 		time.Sleep(500 * time.Millisecond) // the node reads it ten times a second
 	}
-	heads := []string{w.sealedRoot(), w.sealedRoot(), w.sealedRoot(), w.sealedRoot()}
+	twoLayers := w.pushText(w.pushText("", "1").Id, "2")
+	heads := []string{w.sealedRoot(), w.sealedRoot(), w.pin(twoLayers.Id).Head(), w.sealedRoot()}
 
 	setClock("8760h")
 	w.publishAt(0, heads[0])
@@ -254,6 +255,13 @@ func TestAgesWithWrongClocks(t *testing.T) {
 		w.check(err)
 		wantNext(s)
 	}
+	// A push that has to merge its chain does not descend from its parent.
+	disk := []files.File{{Name: "disk", Path: w.file([]byte("3"))}}
+	merged, err := files.Push(w.ctx, w.host, files.PushOptions{Parent: ahead.Head, Files: disk, IndexBudget: 10 << 10})
+	w.check(err)
+	w.expect(len(w.chain(merged.Id)) == 2, "a chain that was not merged")
+	wantNext(merged)
+
 	unrelated := w.publishAt(0, heads[3])
 	w.expect(unrelated.CreatedUnixMs < ahead.CreatedUnixMs, "an unrelated snapshot in the future")
 }

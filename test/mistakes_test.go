@@ -63,8 +63,13 @@ func pushOnAHeldChain(w *world) {
 		w.cli(0, "restore", parent, dir)
 		w.wantDir(dir, map[string][]byte{"disk": []byte("59")})
 	}
+	snapshotAndHold := strings.Fields(w.cli(0, "push", "--hold", "--parent", hold.ID(), state))
+	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshotAndHold[0]))
 	w.check(hold.Release(w.ctx))
 	w.cli(4, "push", "--parent", hold.ID(), state)
+	w.waitForMarks()
+	next := w.cli(0, "push", "--parent", snapshotAndHold[1], "disk="+w.file([]byte("61")))
+	w.wantFiles(next, map[string][]byte{"disk": []byte("61"), "state": []byte("new")})
 }
 
 // pushWithinTheIndexBudget checks that push merges a chain before readers would refuse it.

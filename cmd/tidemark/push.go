@@ -18,6 +18,7 @@ import (
 func init() {
 	var o files.PushOptions
 	var diffs []string
+	var keepHold bool
 	cmd := &cobra.Command{
 		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff NAME=FILE]... NAME=FILE...",
 		Short: "Store files as a snapshot, and print its ID",
@@ -27,6 +28,7 @@ over. In a file given with --diff, a hole means "as in the parent".
 
 A VM that holds a chain should give its hold, or the held layer, as the parent.
 That works even if the snapshot that it started from has been deleted.
+With --hold, push also prints a hold on the new chain, to be the next parent.
 
 Compressed data waits in $TMPDIR until it is uploaded.`,
 		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
@@ -43,6 +45,10 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 		if err != nil {
 			return err
 		}
+		var hold *client.Hold
+		if keepHold {
+			o.OnHold = func(h *client.Hold) { hold = h }
+		}
 		var erase func()
 		o.Progress, erase = progressBars()
 		snapshot, err := files.Push(ctx, host, o)
@@ -50,11 +56,15 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 		if errors.Is(err, api.SnapshotDeleted) {
 			err = fmt.Errorf("%w\nIf you hold its chain, give that hold or its layer as --parent.", err)
 		}
+		if hold != nil {
+			return errors.Join(err, r.publishedAndHeld(ctx, snapshot, hold))
+		}
 		return errors.Join(err, r.published(snapshot))
 	})
 	r.holdsWhileRunning(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT`, layer or hold to build on")
+	flags.BoolVar(&keepHold, "hold", false, "keep a hold on the new chain, and print its ID after the snapshot's")
 	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
@@ -89,4 +99,13 @@ func (p *printer) published(snapshot *api.Snapshot) error {
 	}
 	p.row(snapshot.Id)
 	return p.object(&api.PublishResponse{Snapshot: snapshot}, nil)
+}
+
+// publishedAndHeld prints a new snapshot, and hands a hold on it over to the user.
+func (p *printer) publishedAndHeld(ctx context.Context, snapshot *api.Snapshot, hold *client.Hold) error {
+	if err := hold.HandOver(); err != nil {
+		return errors.Join(err, p.published(snapshot), hold.Release(ctx))
+	}
+	p.row(snapshot.Id, hold.ID())
+	return p.object(&api.PublishResponse{Snapshot: snapshot}, map[string]any{"hold": hold.ID()})
 }
