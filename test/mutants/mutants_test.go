@@ -139,6 +139,7 @@ func (m *mutant) run(t *testing.T, changed map[string]string) (passed bool, outp
 	defer cancel()
 	test := exec.CommandContext(ctx, dir+"/test", append([]string{"-test.v", "-test.run", "^" + m.test + "$"}, m.flags...)...)
 	test.Dir = filepath.Join(root, m.pkg)
+	test.Env = append(os.Environ(), "TIDEMARK_TEST_OVERLAY="+dir+"/overlay.json") // for the processes that it starts
 	output, _ = test.CombinedOutput()
 	passed = bytes.Contains(output, []byte("--- PASS: "+m.test+" "))
 	if !passed && !bytes.Contains(output, []byte("--- FAIL: "+m.test+" ")) {

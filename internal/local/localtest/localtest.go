@@ -44,6 +44,11 @@ var build = sync.OnceValues(func() (string, error) {
 	if race {
 		dir += "-race"
 	}
+	// A planted bug goes into a program of its own, beside the file that describes it.
+	overlay := os.Getenv("TIDEMARK_TEST_OVERLAY")
+	if overlay != "" {
+		dir = filepath.Dir(overlay)
+	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -56,7 +61,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "tidemark")
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "./cmd/tidemark")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-overlay="+overlay, "-o", path, "./cmd/tidemark")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build tidemark: %w\n%s", err, out)
