@@ -1270,13 +1270,13 @@ func (x *Renewal) GetProof() []byte {
 	return nil
 }
 
-// The URLs of a chain in a tenth of the bytes, root first. A layer's URL is a prefix, the
-// layer's key, a query, and its signature in hex. The Go SDK unpacks them.
+// The URLs of a chain in a tenth of the bytes, root first, and one for each part of a layer.
+// An object's URL is a prefix, its key, a query, and its signature in hex. The Go SDK unpacks them.
 type PackedURLs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	Queries       []string               `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`       // one for each prefix
-	Places        []uint32               `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"` // of each layer's prefix and query
+	Places        []uint32               `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"` // of each object's prefix and query
 	Signatures    []byte                 `protobuf:"bytes,4,opt,name=signatures,proto3" json:"signatures,omitempty"` // 32 bytes each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1471,7 +1471,8 @@ type PackedChain struct {
 	KindNames     []string               `protobuf:"bytes,4,rep,name=kind_names,json=kindNames,proto3" json:"kind_names,omitempty"`
 	Kinds         []uint32               `protobuf:"varint,5,rep,packed,name=kinds,proto3" json:"kinds,omitempty"` // places in kind_names
 	Sizes         []int64                `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Sha256S       []byte                 `protobuf:"bytes,7,opt,name=sha256s,proto3" json:"sha256s,omitempty"` // 32 bytes each
+	Sha256S       []byte                 `protobuf:"bytes,7,opt,name=sha256s,proto3" json:"sha256s,omitempty"`                              // 32 bytes each
+	PartSizes     []int64                `protobuf:"varint,8,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"` // empty if no layer is in parts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1552,13 @@ func (x *PackedChain) GetSizes() []int64 {
 func (x *PackedChain) GetSha256S() []byte {
 	if x != nil {
 		return x.Sha256S
+	}
+	return nil
+}
+
+func (x *PackedChain) GetPartSizes() []int64 {
+	if x != nil {
+		return x.PartSizes
 	}
 	return nil
 }
@@ -3170,7 +3178,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xc4\x01\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xe3\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -3181,7 +3189,9 @@ const file_repository_proto_rawDesc = "" +
 	"kind_names\x18\x04 \x03(\tR\tkindNames\x12\x14\n" +
 	"\x05kinds\x18\x05 \x03(\rR\x05kinds\x12\x14\n" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
-	"\asha256s\x18\a \x01(\fR\asha256s\"$\n" +
+	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
+	"\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\"$\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\"\x11\n" +
 	"\x0fReleaseResponse\"f\n" +

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // This file keeps a hold's URLs fresh. Renewing them never makes a hold.
@@ -70,18 +72,27 @@ func (u *urls) unpacked() []*api.Layer {
 
 // unpackURLs returns nil if the URLs do not fit the chain.
 func unpackURLs(chain []*api.Layer, p *api.PackedURLs) []*api.Layer {
-	const signatureSize = 32
-	if len(p.Places) != len(chain) || len(p.Signatures) != len(chain)*signatureSize || len(p.Queries) != len(p.Prefixes) {
+	if len(p.Signatures) != len(p.Places)*sha256.Size || len(p.Queries) != len(p.Prefixes) {
 		return nil
 	}
-	signed := make([]*api.Layer, len(chain))
-	for i, place := range p.Places {
-		if int(place) >= len(p.Prefixes) {
-			return nil
+	var signed []*api.Layer
+	next := 0
+	for _, l := range chain {
+		var objects []*api.Transfer
+		for _, object := range extents(l.Spec) {
+			if next == len(p.Places) || int(p.Places[next]) >= len(p.Prefixes) {
+				return nil
+			}
+			place := p.Places[next]
+			signature := hex.EncodeToString(p.Signatures[next*sha256.Size:][:sha256.Size])
+			objects = append(objects, &api.Transfer{Url: p.Prefixes[place] + ids.KeyOfPart(l.Key, object.index) + p.Queries[place] + signature})
+			next++
 		}
-		signature := hex.EncodeToString(p.Signatures[i*signatureSize:][:signatureSize])
-		url := p.Prefixes[place] + chain[i].Key + p.Queries[place] + signature
-		signed[i] = &api.Layer{Id: chain[i].Id, Transfer: &api.Transfer{Url: url}}
+		transfer := objects[0]
+		if len(objects) > 1 {
+			transfer = &api.Transfer{Parts: objects}
+		}
+		signed = append(signed, &api.Layer{Id: l.Id, Transfer: transfer})
 	}
 	return signed
 }

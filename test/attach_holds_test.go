@@ -15,6 +15,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/local/storetap"
@@ -179,9 +181,73 @@ func TestReadsOutlastTheShardAndTheStore(t *testing.T) {
 	w.run(a.compare(), identical)
 	w.expect(urls.refused.Load() > 0, "no URL to be refused")
 
-	// A proof is good for its own hold only.
+	// A damaged proof is good for nothing.
 	_, err := w.sdk.Raw().GetHold(w.within(3*time.Second), &api.GetHoldRequest{Hold: released.ID(), Proof: renewal.Proof[1:]})
 	w.wantError(err, api.Unavailable)
 	w.check(errors.Join(nodes[1].Start(), nodes[2].Start()))
 	a.interrupt()
+}
+
+// A node that has restarted alone knows neither the hold nor whose holder has it.
+func TestAHostRenewsOnProofUnlessItIsRevoked(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startSecureCluster(t, 1))
+	s := w.publish("", 2)
+	request := func(b *bearer, name string) *api.GetHoldRequest {
+		host, err := b.sdk.Register(w.ctx, name, "boot")
+		w.check(err)
+		hold, err := host.Pin(w.ctx, s.Id)
+		w.check(err)
+		req := &api.GetHoldRequest{Hold: hold.ID()}
+		req.Proof = ask(w, b.sdk.Raw().GetHold, req).Renewal.Proof
+		return req
+	}
+	honest := w.issue(certs.Order{Role: certs.Host, Name: "honest"})
+	stolen := w.issue(certs.Order{Role: certs.Host, Name: "stolen"})
+	honestRequest := request(honest, "honest")
+	stolenRequest := request(stolen, "stolen")
+	_, err := stolen.sdk.Raw().GetHold(w.ctx, honestRequest)
+	w.wantError(err, api.PermissionDenied)
+	w.revoke(stolen)
+
+	nodes := w.cluster.Nodes()
+	for _, node := range nodes {
+		node.Kill()
+	}
+	w.check(nodes[0].Start())
+	renewed := ask(w, honest.sdk.Raw().GetHold, honestRequest)
+	w.expect(renewed.Unconfirmed && len(renewed.Chain) == 2, renewed)
+	_, err = stolen.sdk.Raw().GetHold(w.ctx, stolenRequest)
+	w.wantError(err, api.Unauthenticated)
+	_, err = honest.sdk.Raw().GetHold(w.within(4*time.Second), &api.GetHoldRequest{Hold: stolenRequest.Hold, Proof: honestRequest.Proof})
+	w.wantError(err, api.Unavailable)
+}
+
+func TestCommandsWorkWithoutShardZero(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Replicas = 1
+	}}))
+	run := func(args ...string) string {
+		cmd := w.command(localtest.Binary(w), args...)
+		cmd.Env = append(cmd.Env, "TIDEMARK_HOLDER=")
+		return w.run(cmd, 0)
+	}
+	dir := w.TempDir()
+	disk := filepath.Join(dir, "pushed")
+	w.check(os.WriteFile(disk, []byte("first"), 0o600))
+	var parent string
+	eventually(w, "a snapshot is on another node than shard 0", func() bool {
+		parent = w.cli(0, "push", "disk="+disk, "--holder", w.register(token(), "boot").ID())
+		leaders := w.topology().Leaders
+		return leaders[shardOf(parent)] != leaders[0]
+	})
+	run("restore", parent, dir)
+
+	w.leadingNode(0).Kill()
+	w.check(os.WriteFile(disk, []byte("second"), 0o600))
+	run("restore", run("push", "--parent", parent, "disk="+disk), dir)
+	restored, err := os.ReadFile(filepath.Join(dir, "disk"))
+	w.expect(err == nil && string(restored) == "second", string(restored))
 }

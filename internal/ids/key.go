@@ -48,11 +48,14 @@ const MaxParts = 512
 
 // PartKey returns the key of one of the layer's objects. The first is 0. The
 // keys of a layer sort next to each other, in the order of its bytes.
-func (r Repository) PartKey(l Layer, n int) string {
+func (r Repository) PartKey(l Layer, n int) string { return KeyOfPart(r.Key(l), n) }
+
+// KeyOfPart is PartKey for those who have the layer's key.
+func KeyOfPart(key string, n int) string {
 	if n == 0 {
-		return r.Key(l)
+		return key
 	}
-	return fmt.Sprintf("%s.%03d", r.Key(l), n)
+	return fmt.Sprintf("%s.%03d", key, n)
 }
 
 // ParseKey returns the layer of this repository that has an object with exactly this key.

@@ -48,14 +48,14 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	if req.Presign {
 		reply.Renewal = s.renewal(hold.ID, entries)
 	}
-	if req.Presign && req.PackUrls && packable(entries) {
+	if req.Presign && req.PackUrls {
 		reply.PackedUrls, err = s.packedURLs(entries)
 		if err != nil {
 			return nil, err
 		}
 	}
 	needsTransfers := req.Presign && reply.PackedUrls == nil
-	if req.Packed && !needsTransfers && packable(entries) {
+	if req.Packed && !needsTransfers {
 		reply.PackedChain = s.packedReply(entries)
 		return reply, nil
 	}

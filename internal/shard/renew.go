@@ -2,8 +2,8 @@ package shard
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
@@ -90,40 +90,42 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 // packedURLs signs a chain's URLs and leaves out what they have in common. It
 // returns nil if any transfer is more than a URL that ends in its signature.
 func (s *Shard) packedURLs(chain []catalog.Entry) (*api.PackedURLs, error) {
-	const signatureDigits = 64
-	p := &api.PackedURLs{Places: make([]uint32, len(chain)), Signatures: make([]byte, 0, len(chain)*signatureDigits/2)}
-	for i, e := range chain {
+	p := &api.PackedURLs{Places: make([]uint32, 0, len(chain)), Signatures: make([]byte, 0, len(chain)*sha256.Size)}
+	for _, e := range chain {
 		gets, err := s.Store.PresignGet(catalog.Layer{ID: e.ID, Spec: e.Spec, State: catalog.Sealed})
 		if err != nil {
 			return nil, err
 		}
-		if len(gets) != 1 {
-			return nil, nil
+		for part, get := range gets {
+			if !packURL(p, get, s.Store.Repository().PartKey(e.ID, part)) {
+				return nil, nil
+			}
 		}
-		get := gets[0]
-		prefix, rest, found := strings.Cut(get.URL, s.Store.Repository().Key(e.ID))
-		if !found || len(rest) < signatureDigits || len(get.Headers) > 0 {
-			return nil, nil
-		}
-		query := rest[:len(rest)-signatureDigits]
-		p.Signatures, err = hex.AppendDecode(p.Signatures, []byte(rest[len(query):]))
-		if err != nil {
-			return nil, nil
-		}
-		place := 0
-		for place < len(p.Prefixes) && (p.Prefixes[place] != prefix || p.Queries[place] != query) {
-			place++
-		}
-		if place == len(p.Prefixes) {
-			p.Prefixes = append(p.Prefixes, prefix)
-			p.Queries = append(p.Queries, query)
-		}
-		p.Places[i] = uint32(place)
 	}
 	return p, nil
 }
 
-// packable reports whether a chain fits the packed forms, which have no room for parts.
-func packable(chain []catalog.Entry) bool {
-	return !slices.ContainsFunc(chain, func(e catalog.Entry) bool { return e.Spec.PartShift != 0 })
+// packURL adds the URL of an object to p, and reports whether it could.
+func packURL(p *api.PackedURLs, get store.Transfer, key string) bool {
+	const signatureDigits = 2 * sha256.Size
+	prefix, rest, found := strings.Cut(get.URL, key)
+	if !found || len(rest) < signatureDigits || len(get.Headers) > 0 {
+		return false
+	}
+	query := rest[:len(rest)-signatureDigits]
+	signatures, err := hex.AppendDecode(p.Signatures, []byte(rest[len(query):]))
+	if err != nil {
+		return false
+	}
+	place := 0
+	for place < len(p.Prefixes) && (p.Prefixes[place] != prefix || p.Queries[place] != query) {
+		place++
+	}
+	if place == len(p.Prefixes) {
+		p.Prefixes = append(p.Prefixes, prefix)
+		p.Queries = append(p.Queries, query)
+	}
+	p.Places = append(p.Places, uint32(place))
+	p.Signatures = signatures
+	return true
 }

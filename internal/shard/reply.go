@@ -44,6 +44,12 @@ func (s *Shard) packedReply(chain []catalog.Entry) *api.PackedChain {
 			kind, p.KindNames = len(p.KindNames), append(p.KindNames, e.Spec.Kind)
 		}
 		p.Shards[i], p.Serials[i], p.Kinds[i], p.Sizes[i] = uint32(e.ID.Shard), int64(e.ID.Serial-last), uint32(kind), e.Spec.Size
+		if e.Spec.PartShift != 0 {
+			if p.PartSizes == nil {
+				p.PartSizes = make([]int64, n)
+			}
+			p.PartSizes[i] = e.Spec.PartSize()
+		}
 		p.Sha256S, last = append(p.Sha256S, e.Spec.SHA256[:]...), e.ID.Serial
 	}
 	return p

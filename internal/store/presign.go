@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"hash"
 	"maps"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -24,6 +25,7 @@ type presigner struct {
 	origin, host, path        string // of the bucket; the path ends with a slash
 	accessKey, secret, region string
 	today                     atomic.Pointer[signingDay]
+	gets                      atomic.Pointer[template]
 }
 
 type signingDay struct {
@@ -64,6 +66,31 @@ func digest(h hash.Hash, text string) []byte {
 // url covers the headers with the signature, so none can be dropped or changed.
 // Names in the query must begin in lower case, to sort after the signature's own.
 func (p *presigner) url(now time.Time, method, key string, query url.Values, headers map[string]string, valid time.Duration) string {
+	if method != http.MethodGet || len(query) > 0 || len(headers) > 0 {
+		return p.template(method, query, headers, valid, now).url(key)
+	}
+	// A pin signs up to 60 plain GETs, which within a second differ only in their keys.
+	t := p.gets.Load()
+	if t == nil || t.second != now.Unix() || t.valid != valid {
+		t = p.template(method, nil, nil, valid, now)
+		p.gets.Store(t)
+	}
+	return t.url(key)
+}
+
+// A template is all of a signed request but its key.
+type template struct {
+	second int64
+	valid  time.Duration
+	day    *signingDay
+
+	// The text on each side of the key, in the URL and in S3's canonical request.
+	urlBefore, urlAfter         string
+	requestBefore, requestAfter string
+	signedBefore                string // what the MAC covers before the request's hash
+}
+
+func (p *presigner) template(method string, query url.Values, headers map[string]string, valid time.Duration, now time.Time) *template {
 	values := map[string]string{"host": p.host}
 	for name, value := range headers {
 		values[strings.ToLower(name)] = value
@@ -75,15 +102,42 @@ func (p *presigner) url(now time.Time, method, key string, query url.Values, hea
 	}
 
 	stamp := now.UTC().Format("20060102T150405Z")
-	day, path := p.day(stamp[:8]), p.path+escape(key)
+	day := p.day(stamp[:8])
 	parameters := "X-Amz-Algorithm=AWS4-HMAC-SHA256&" + day.credential + "&X-Amz-Date=" + stamp +
 		"&X-Amz-Expires=" + strconv.Itoa(int(valid/time.Second)) + "&X-Amz-SignedHeaders=" + strings.Join(names, "%3B")
 	if len(query) > 0 {
 		parameters += "&" + s3utils.QueryEncode(query)
 	}
-	request := sha256.Sum256([]byte(method + "\n" + path + "\n" + parameters + "\n" + lines.String() + "\n" + strings.Join(names, ";") + "\nUNSIGNED-PAYLOAD"))
-	mac := day.macs.Get().(hash.Hash)
-	defer day.macs.Put(mac)
-	signature := digest(mac, "AWS4-HMAC-SHA256\n"+stamp+"\n"+day.scope+"\n"+hex.EncodeToString(request[:]))
-	return p.origin + path + "?" + parameters + "&X-Amz-Signature=" + hex.EncodeToString(signature)
+	return &template{
+		second: now.Unix(), valid: valid, day: day,
+		urlBefore:     p.origin + p.path,
+		urlAfter:      "?" + parameters + "&X-Amz-Signature=",
+		requestBefore: method + "\n" + p.path,
+		requestAfter:  "\n" + parameters + "\n" + lines.String() + "\n" + strings.Join(names, ";") + "\nUNSIGNED-PAYLOAD",
+		signedBefore:  "AWS4-HMAC-SHA256\n" + stamp + "\n" + day.scope + "\n",
+	}
+}
+
+// scratches are buffers for signing, which would otherwise make most of a pin's garbage.
+var scratches = sync.Pool{New: func() any { return new([1024]byte) }}
+
+func (t *template) url(key string) string {
+	scratch := scratches.Get().(*[1024]byte)
+	defer scratches.Put(scratch)
+	mac := t.day.macs.Get().(hash.Hash)
+	defer t.day.macs.Put(mac)
+
+	key = escape(key)
+	request := sha256.Sum256(appendAll(scratch[:0], t.requestBefore, key, t.requestAfter))
+	mac.Reset()
+	mac.Write(hex.AppendEncode(append(scratch[:0], t.signedBefore...), request[:]))
+	signature := [sha256.Size]byte(mac.Sum(scratch[:0]))
+	return string(hex.AppendEncode(appendAll(scratch[:0], t.urlBefore, key, t.urlAfter), signature[:]))
+}
+
+func appendAll(to []byte, texts ...string) []byte {
+	for _, text := range texts {
+		to = append(to, text...)
+	}
+	return to
 }

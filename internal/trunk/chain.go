@@ -17,6 +17,9 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 	if len(p.Shards) != n || len(p.Kinds) != n || len(p.Sizes) != n || len(p.Sha256S) != n*sha256.Size {
 		return nil, errBadChain
 	}
+	if len(p.PartSizes) != 0 && len(p.PartSizes) != n {
+		return nil, errBadChain
+	}
 	type slot struct {
 		layer        api.Layer
 		spec         api.LayerSpec
@@ -40,6 +43,9 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 			return nil, errBadChain
 		}
 		s.spec.Kind, s.spec.Size, s.spec.Sha256 = p.KindNames[p.Kinds[i]], p.Sizes[i], text[s.sum:s.end]
+		if len(p.PartSizes) > 0 {
+			s.spec.PartSize = p.PartSizes[i]
+		}
 		s.layer.Id, s.layer.Parent, s.layer.Key = text[s.id:s.sum], parent, text[start:s.sum]
 		s.layer.Spec, s.layer.State = &s.spec, api.LayerState_LAYER_STATE_SEALED
 		chain[i], start, parent = &s.layer, s.end, s.layer.Id

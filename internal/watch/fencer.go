@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Fencer runs the fence agent for suspects, a few in each round, and fences
@@ -99,11 +101,30 @@ func (f *Fencer) fence(ctx context.Context, h catalog.Holder) {
 	}
 	// The host is off, whatever heartbeats were still on their way.
 	reason := record(fmt.Sprintf("after %v of silence, the agent on %s reported success: %s", silence.Round(time.Second), f.Node, evidence))
-	if _, err := f.Fence(ctx, &api.FenceHostRequest{Holder: h.ID.String(), Reason: reason}); err != nil {
+	if err := f.fenceBoot(ctx, h, reason); err != nil {
 		log.Warn("the fence is not finished, and will be taken up again", "reason", reason, "error", err)
 		return
 	}
 	log.Warn("fenced", "reason", reason)
+}
+
+// fenceBoot fences a holder, and the parts of its host that share its boot, such
+// as "web-17/cli". They send no heartbeats, so nothing else would end their holds.
+// They go first, because the suspect is what brings the agent back after a failure.
+func (f *Fencer) fenceBoot(ctx context.Context, h catalog.Holder, reason string) error {
+	view := f.Watch.arbiter.Committed()
+	parts, _ := view.Holders([]byte(view.State().Secret), h.Host+"/", ids.Holder{}, math.MaxInt) // only a page's start can be refused
+	if view.Err() != nil {
+		return view.Err()
+	}
+	parts = slices.DeleteFunc(parts, func(part catalog.Holder) bool { return part.BootID != h.BootID || part.Fenced || part.Watched })
+	var failed error
+	for _, holder := range append(parts, h) {
+		// An error may only mean that one shard is down, and the fence is recorded all the same.
+		_, err := f.Fence(ctx, &api.FenceHostRequest{Holder: holder.ID.String(), Reason: reason})
+		failed = cmp.Or(failed, err)
+	}
+	return failed
 }
 
 // record makes one line that fits the reason of a fence.

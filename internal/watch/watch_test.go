@@ -157,6 +157,18 @@ func TestSilenceMakesASuspectAndOnlyTheAgentFences(t *testing.T) {
 	}
 }
 
+func TestTheAgentsFenceEndsTheCommandsOfThatBootToo(t *testing.T) {
+	f := newFleet(t, 3)
+	for _, life := range [][2]string{{"h0/cli", "boot"}, {"h0/cli", "next boot"}, {"h1/cli", "boot"}} {
+		_, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: life[0], BootId: life[1]})
+		f.check(err)
+	}
+	f.pass(interval, 0)
+	f.pass(6*time.Minute, 1)
+	f.same(f.round(), "h0")
+	f.want("ffuwuw")
+}
+
 func TestHeartbeatsStayOutOfTheLog(t *testing.T) {
 	f := newFleet(t, 500)
 	f.pass(interval, 0)
