@@ -38,8 +38,8 @@ test: system-packages lint model ## Run the linters, the models, 12,000 simulate
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags powercut,hardship,seaweedfs,large,browser ./...
-	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser ./...
+	go vet -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
+	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
 	cd peers && go vet ./... && ../.tools/staticcheck ./...
 
 PEERS := raft postgres plain
@@ -83,6 +83,12 @@ conformance: ## Run the store's conformance suite against each [[store]] of CONF
 seaweedfs: ## Run the store's conformance suite against SeaweedFS, which takes minutes to build
 	cd test/seaweedfs && go build -o ../../.tools/weed github.com/seaweedfs/seaweedfs/weed
 	go test -tags seaweedfs -count=1 -v -run SeaweedFS ./internal/store
+
+.PHONY: ceph
+ceph: ## Run the store's conformance suite and the main job on Debian's Ceph, with kills of its gateway and a full quota (needs 8 GiB in TMPDIR)
+	@(for program in ceph ceph-mon ceph-osd rados radosgw radosgw-admin; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends ceph-mon ceph-osd radosgw; }
+	go test -tags ceph -count=1 -timeout 30m -v -run Ceph ./test
 
 large-layer: ## Push, restore and squash 6 GiB in under 512 MiB of memory (needs 20 GiB in TMPDIR)
 	go test -tags large -count=1 -timeout 30m -v -run SixGiB ./test

@@ -768,6 +768,9 @@ func (x *DryRunMarkResponse) GetExamples() []string {
 type CheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Sample        int64                  `protobuf:"varint,2,opt,name=sample,proto3" json:"sample,omitempty"`                        // about how many layers to read from, chosen at random
+	SampleAll     bool                   `protobuf:"varint,3,opt,name=sample_all,json=sampleAll,proto3" json:"sample_all,omitempty"` // read from every layer
+	ReadWhole     bool                   `protobuf:"varint,4,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // read and hash all their bytes, and not only the end of each object
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,12 +812,34 @@ func (x *CheckRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *CheckRequest) GetSample() int64 {
+	if x != nil {
+		return x.Sample
+	}
+	return 0
+}
+
+func (x *CheckRequest) GetSampleAll() bool {
+	if x != nil {
+		return x.SampleAll
+	}
+	return false
+}
+
+func (x *CheckRequest) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
+	}
+	return false
+}
+
 type CheckResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
 	Filler        int64                  `protobuf:"varint,2,opt,name=filler,proto3" json:"filler,omitempty"`
-	Objects       int64                  `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
-	Strays        int64                  `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"` // objects of deleted layers; the reconciler removes them
+	Objects       int64                  `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"` // a layer in parts counts once
+	Read          int64                  `protobuf:"varint,15,opt,name=read,proto3" json:"read,omitempty"`      // layers of the sample
+	Strays        int64                  `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"`   // objects of deleted layers; the reconciler removes them
 	ProblemCount  int64                  `protobuf:"varint,5,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
 	Problems      []string               `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"` // the first hundred
 	unknownFields protoimpl.UnknownFields
@@ -868,6 +893,13 @@ func (x *CheckResponse) GetFiller() int64 {
 func (x *CheckResponse) GetObjects() int64 {
 	if x != nil {
 		return x.Objects
+	}
+	return 0
+}
+
+func (x *CheckResponse) GetRead() int64 {
+	if x != nil {
+		return x.Read
 	}
 	return 0
 }
@@ -1488,13 +1520,19 @@ const file_admin_proto_rawDesc = "" +
 	"\ascanned\x18\x01 \x01(\x03R\ascanned\x12%\n" +
 	"\x0egarbage_layers\x18\x02 \x01(\x03R\rgarbageLayers\x12#\n" +
 	"\rgarbage_bytes\x18\x03 \x01(\x03R\fgarbageBytes\x12\x1a\n" +
-	"\bexamples\x18\x04 \x03(\tR\bexamples\"$\n" +
+	"\bexamples\x18\x04 \x03(\tR\bexamples\"z\n" +
 	"\fCheckRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xb2\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06sample\x18\x02 \x01(\x03R\x06sample\x12\x1d\n" +
+	"\n" +
+	"sample_all\x18\x03 \x01(\bR\tsampleAll\x12\x1d\n" +
+	"\n" +
+	"read_whole\x18\x04 \x01(\bR\treadWhole\"\xc6\x01\n" +
 	"\rCheckResponse\x12\x16\n" +
 	"\x06layers\x18\x01 \x01(\x03R\x06layers\x12\x16\n" +
 	"\x06filler\x18\x02 \x01(\x03R\x06filler\x12\x18\n" +
-	"\aobjects\x18\x03 \x01(\x03R\aobjects\x12\x16\n" +
+	"\aobjects\x18\x03 \x01(\x03R\aobjects\x12\x12\n" +
+	"\x04read\x18\x0f \x01(\x03R\x04read\x12\x16\n" +
 	"\x06strays\x18\x04 \x01(\x03R\x06strays\x12#\n" +
 	"\rproblem_count\x18\x05 \x01(\x03R\fproblemCount\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\"O\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -12,6 +13,8 @@ import (
 )
 
 func init() {
+	var sample string
+	var whole bool
 	cmd := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check the catalog against itself and against the store",
@@ -19,22 +22,31 @@ func init() {
 minutes. It exits with 5 if it finds a problem. A shard that has lost an object
 also stops deleting, until gc resume. Strays are no problem: they are removed.
 
+A listing does not prove that the bytes are there, so it also reads the end of
+each object of a random sample of layers. --sample all reads from every layer,
+and --whole reads and hashes every byte of those in the sample.
+
 After a restore it first settles the shards, which until then grant nothing.
 After force-start they settle by themselves, and it waits for that. Either way
 it says what was dropped because it was no longer whole.`,
 		Example: `  tidemark fsck
+  tidemark fsck --sample all --whole
   tidemark fsck --json | jq -r '.problems[]'`,
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
+		count, err := strconv.ParseUint(sample, 10, 63)
+		if err != nil && sample != "all" {
+			return fmt.Errorf("%w: --sample takes a number of layers, or all", errUsage)
+		}
 		if err := settleIfNeeded(ctx, cmd, r); err != nil {
 			return err
 		}
-		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "PROBLEMS")
+		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "READ", "PROBLEMS")
 		checks, err := onEveryShard(ctx, r, func(shard uint32) (*api.CheckResponse, error) {
-			return r.Raw().Check(ctx, &api.CheckRequest{Shard: shard})
+			return r.Raw().Check(ctx, &api.CheckRequest{Shard: shard, Sample: int64(count), SampleAll: sample == "all", ReadWhole: whole})
 		}, func(c *api.CheckResponse) []any {
-			return []any{c.Layers, c.Filler, c.Objects, c.Strays, c.ProblemCount}
+			return []any{c.Layers, c.Filler, c.Objects, c.Strays, c.Read, c.ProblemCount}
 		})
 		var problems int64
 		for shard, c := range checks {
@@ -48,6 +60,8 @@ it says what was dropped because it was no longer whole.`,
 		}
 		return err
 	})
+	cmd.Flags().StringVar(&sample, "sample", "1000", "how many `LAYERS` of each shard to read from, or all")
+	cmd.Flags().BoolVar(&whole, "whole", false, "read every byte of those layers, and check their checksums")
 	root.AddCommand(cmd)
 }
 

@@ -116,6 +116,10 @@ type Collector struct {
 	MarkRest time.Duration `toml:"mark_rest"`
 	// ReconcileRest is the pause between two listings of the bucket.
 	ReconcileRest time.Duration `toml:"reconcile_rest"`
+	// ScrubLayers is how many layers a second each shard reads the ends of, and
+	// ScrubMiB how many MiB a second it reads of whole layers. 0 turns either off.
+	ScrubLayers float64 `toml:"scrub_layers_per_second"`
+	ScrubMiB    float64 `toml:"scrub_mib_per_second"`
 }
 
 // Testing has the switches that benchmarks and fault tests need.
@@ -147,6 +151,8 @@ func Default() Node {
 			TokenWindow:   time.Hour,
 			MarkRest:      5 * time.Minute,
 			ReconcileRest: 10 * time.Minute,
+			ScrubLayers:   10,
+			ScrubMiB:      1,
 		},
 	}
 }
@@ -234,6 +240,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:
 		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url, bucket, access_key and secret_key", ids.Spreads)
+	case n.Collector.ScrubLayers < 0 || n.Collector.ScrubMiB < 0:
+		return fmt.Errorf("collector.scrub_layers_per_second and scrub_mib_per_second: use 0 or more")
 	case n.Collector.KeepDeletions < 0:
 		return fmt.Errorf(`collector.keep_deletions: use a duration of "0s" or more`)
 	case n.Collector.TokenWindow < time.Second:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 	}
 	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
+	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
@@ -79,7 +81,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			chore.Run(ctx, log, append(local.Chores(collector.DefaultSizes.Batch), local.Collector.Brake()))
 			return nil
 		})
-		chore.Run(ctx, log, append(local.Collector.Chores(), local.Settler.Chores()...))
+		chore.Run(ctx, log, slices.Concat(local.Collector.Chores(), local.Scrubber.Chores(), local.Settler.Chores()))
 		return nil
 	})
 	return group.Wait()

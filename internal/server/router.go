@@ -42,6 +42,7 @@ const (
 type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
+	Scrubber  *collector.Scrubber
 	Settler   *settle.Shard
 	Backup    *backup.Shard
 	Watch     *watch.Watch     // only on shard 0

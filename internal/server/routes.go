@@ -216,6 +216,10 @@ func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.
 }
 
 // Check checks the shard against itself and the bucket.
-func (l *Local) Check(ctx context.Context, _ *api.CheckRequest) (*api.CheckResponse, error) {
-	return l.Collector.Check(ctx)
+func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
+	report, err := l.Collector.Check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return report, l.Scrubber.Sample(ctx, req, report)
 }

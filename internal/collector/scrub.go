@@ -1,0 +1,249 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// Reader is the part of store.Layers that reads layers back.
+type Reader interface {
+	ReadTails(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	ReadAll(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+}
+
+// A Scrubber reads sealed layers back, because neither a listing nor a HEAD
+// proves that their bytes are there.
+type Scrubber struct {
+	*Collector
+	Reader Reader
+}
+
+type readFunc func(context.Context, []catalog.Layer) (catalog.Verdicts, error)
+
+const (
+	// denialsForLoss is how often in a row the store must deny a layer before
+	// it is reported, and denialRest how long the scrub waits in between.
+	denialsForLoss = 3
+	denialRest     = 2 * time.Second
+	// maxUnanswered is how many tries in a row may get nowhere before a layer is passed over.
+	maxUnanswered = 10
+	// readTimeout ends one try. The store keeps the progress of a long read.
+	readTimeout = 30 * time.Second
+	// sampleBatch is how many layers of a sample are read side by side.
+	sampleBatch = 32
+)
+
+// A probe is the reading of one layer, which may take several tries.
+type probe struct {
+	layer      catalog.Layer
+	intact     bool
+	denials    int
+	unanswered int
+	err        error // of the last try that got no answer
+}
+
+func (p *probe) lost() bool       { return p.denials >= denialsForLoss }
+func (p *probe) unreadable() bool { return p.unanswered >= maxUnanswered }
+func (p *probe) done() bool       { return p.intact || p.lost() || p.unreadable() }
+
+// try asks the store once about each of the layers.
+func try(ctx context.Context, read readFunc, probes []*probe) {
+	layers := make([]catalog.Layer, len(probes))
+	for i, p := range probes {
+		layers[i] = p.layer
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	verdicts, err := read(ctx, layers)
+	for _, p := range probes {
+		intact, answered := verdicts[p.layer.ID]
+		switch {
+		case intact:
+			p.intact = true
+		case answered:
+			p.denials++
+		case errors.Is(err, store.ErrUnfinished):
+			p.unanswered = 0
+		default:
+			p.unanswered++
+			p.err = err
+		}
+	}
+}
+
+// reportLost returns false if the layer has been condemned since it was chosen.
+func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
+	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool {
+		// After a restore, missing layers are expected, and recovery deals with them.
+		return tx.State.Recovery.Walked() && tx.ReportLost(id)
+	})
+	if lost {
+		s.Log.Error("alarm: the bytes of a sealed layer are missing or damaged", "layer", id)
+	}
+	return lost, err
+}
+
+// storedLayers returns a page of the layers that should have objects, and
+// where the next page begins, which is 0 at the end.
+func (s *Scrubber) storedLayers(after uint64) ([]catalog.Layer, uint64, error) {
+	view := s.Arbiter.Committed()
+	layers, last := view.Layers(after, s.Sizes.Page)
+	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State != catalog.Sealed || l.Filler })
+	return layers, last, view.Err()
+}
+
+// Sample reads about as many layers as a check asks for, chosen at random, and
+// adds what it finds to the report.
+func (s *Scrubber) Sample(ctx context.Context, req *api.CheckRequest, report *api.CheckResponse) error {
+	read := readFunc(s.Reader.ReadTails)
+	if req.ReadWhole {
+		read = s.Reader.ReadAll
+	}
+	share := float64(req.Sample) / float64(max(report.Layers-report.Filler, 1))
+	if req.SampleAll {
+		share = 1
+	}
+	var chosen []*probe
+	for after := uint64(0); share > 0; {
+		layers, last, err := s.storedLayers(after)
+		if err != nil {
+			return err
+		}
+		for _, l := range layers {
+			if rand.Float64() < share {
+				chosen = append(chosen, &probe{layer: l})
+			}
+		}
+		for len(chosen) >= sampleBatch || last == 0 && len(chosen) > 0 {
+			batch := chosen[:min(len(chosen), sampleBatch)]
+			chosen = chosen[len(batch):]
+			if err := s.readBatch(ctx, read, batch, report); err != nil {
+				return err
+			}
+		}
+		if last == 0 {
+			break
+		}
+		after = last
+	}
+	return ctx.Err()
+}
+
+func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe, report *api.CheckResponse) error {
+	for left := slices.Clone(batch); len(left) > 0; left = slices.DeleteFunc(left, (*probe).done) {
+		try(ctx, read, left)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	for _, p := range batch {
+		if p.unreadable() {
+			note(report, fmt.Sprintf("sealed layer %v could not be read: %v", p.layer.ID, p.err))
+			continue
+		}
+		report.Read++
+		if p.intact {
+			continue
+		}
+		lost, err := s.reportLost(ctx, p.layer.ID)
+		if err != nil {
+			return err
+		}
+		// The comparison with the listing may have found it already.
+		problem := fmt.Sprintf("the object of sealed layer %v is missing or damaged", p.layer.ID)
+		if lost && !slices.Contains(report.Problems, problem) {
+			note(report, problem)
+		}
+	}
+	return nil
+}
+
+// Chores returns the two passes of the background scrub. Reading the ends of
+// objects is cheap, so that pass comes round far sooner than the other.
+func (s *Scrubber) Chores() (chores []chore.Chore) {
+	if rate := s.Config.ScrubLayers; rate > 0 {
+		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(catalog.Layer) float64 { return 1 / rate }}
+		chores = append(chores, chore.Chore{Name: "scrub the ends of objects", Step: pass.step})
+	}
+	if rate := s.Config.ScrubMiB; rate > 0 {
+		// A small layer counts as 1 MiB, which bounds the rate of requests.
+		cost := func(l catalog.Layer) float64 { return max(float64(l.Spec.Size)/(1<<20), 1) / rate }
+		pass := &scrub{Scrubber: s, read: s.Reader.ReadAll, cost: cost}
+		chores = append(chores, chore.Chore{Name: "scrub whole layers", Step: pass.step})
+	}
+	return chores
+}
+
+// A scrub goes round a shard's layers, one at a time.
+type scrub struct {
+	*Scrubber
+	read readFunc
+	cost func(catalog.Layer) (seconds float64) // how long to rest after a layer
+
+	begun   bool
+	after   uint64          // where the next page begins
+	whole   bool            // this pass began at the first layer
+	page    []catalog.Layer // what is left of the present page
+	ending  bool            // that page is the last
+	current *probe
+}
+
+func (s *scrub) step(ctx context.Context) (time.Duration, error) {
+	if s.current == nil && len(s.page) == 0 {
+		return s.turnPage()
+	}
+	if s.current == nil {
+		s.current = &probe{layer: s.page[0]}
+		s.page = s.page[1:]
+	}
+	p := s.current
+	if !p.done() {
+		try(ctx, s.read, []*probe{p})
+	}
+	switch {
+	case p.lost():
+		if _, err := s.reportLost(ctx, p.layer.ID); err != nil {
+			return 0, err
+		}
+	case p.unreadable():
+		s.Log.Warn("the scrub could not read a layer, and goes on without it", "layer", p.layer.ID, "error", p.err)
+	case !p.intact:
+		return denialRest, nil
+	}
+	s.current = nil
+	return time.Duration(s.cost(p.layer) * float64(time.Second)), nil
+}
+
+func (s *scrub) turnPage() (time.Duration, error) {
+	if !s.begun {
+		// A pass can take months. Each epoch begins at a random place, so that
+		// changes of leader do not keep it among the oldest layers.
+		state := s.Arbiter.Committed().State()
+		s.after = rand.Uint64N(max(state.NextSerial(), 1))
+		s.begun = true
+	}
+	if s.ending {
+		rest := restUnless(!s.whole, max(s.Config.ReconcileRest, pollRest))
+		s.ending = false
+		s.whole = true
+		return rest, nil
+	}
+	layers, last, err := s.storedLayers(s.after)
+	if err != nil {
+		return 0, err
+	}
+	s.page = layers
+	s.after = last
+	s.ending = last == 0
+	return pollRest, nil
+}

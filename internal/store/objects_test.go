@@ -1,0 +1,188 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A meagre bucket keeps no checksums, has short pages, and breaks long reads.
+type meagre struct {
+	Bucket
+	objects map[string][]byte
+	page    int
+	perRead int64
+
+	mu   sync.Mutex
+	sent int64
+}
+
+func (m *meagre) etag(key string) string { return fmt.Sprintf("%x", sha256.Sum256(m.objects[key])) }
+
+func (m *meagre) Head(_ context.Context, key string) (Head, error) {
+	data, found := m.objects[key]
+	if !found {
+		return Head{}, ErrMissing
+	}
+	return Head{Size: int64(len(data)), ETag: m.etag(key)}, nil
+}
+
+func (m *meagre) OpenFrom(_ context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	data := m.objects[key][offset:]
+	data = data[:min(int64(len(data)), m.perRead)]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.sent += int64(len(data))
+	return io.NopCloser(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrUnexpectedEOF))), m.etag(key), nil
+}
+
+func (m *meagre) List(_ context.Context, prefix, after string) (objects []Object, more bool, err error) {
+	for _, key := range slices.Sorted(maps.Keys(m.objects)) {
+		if strings.HasPrefix(key, prefix) && key > after {
+			objects = append(objects, Object{Key: key, Size: int64(len(m.objects[key]))})
+		}
+	}
+	return objects[:min(len(objects), m.page)], len(objects) >= m.page, nil
+}
+
+func meagreLayers() (*Layers, *meagre) {
+	m := &meagre{objects: map[string][]byte{}, page: 3, perRead: 100}
+	return &Layers{repository: "r", buckets: []Bucket{m}}, m
+}
+
+// add stores a layer, in parts of 1 KiB if it is larger than that.
+func (m *meagre) add(serial uint64, size int) catalog.Layer {
+	l := catalog.Layer{ID: ids.Layer{Serial: serial}, Spec: catalog.Spec{Size: int64(size)}}
+	if size > 1<<10 {
+		l.Spec.PartShift = 10
+	}
+	var sums [][sha256.Size]byte
+	for n := range l.Spec.Objects() {
+		data := make([]byte, l.Spec.ObjectSize(n))
+		rand.Read(data)
+		m.objects[ids.Repository("r").PartKey(l.ID, n)] = data
+		sums = append(sums, sha256.Sum256(data))
+	}
+	l.Spec.SHA256 = layerChecksum(l.Spec, sums)
+	return l
+}
+
+// verifyToTheEnd repeats Verify, as a host that seals does.
+func verifyToTheEnd(t *testing.T, layers *Layers, chain ...catalog.Layer) catalog.Verdicts {
+	t.Helper()
+	for range 100 {
+		verdicts, err := layers.Verify(t.Context(), chain)
+		if err == nil {
+			return verdicts
+		}
+		if !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("a call that read some bytes says %v", err)
+		}
+	}
+	t.Fatal("the layers are read for ever")
+	return nil
+}
+
+func TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort(t *testing.T) {
+	layers, bucket := meagreLayers()
+	chain := []catalog.Layer{bucket.add(1, 0), bucket.add(2, 250), bucket.add(3, 700), bucket.add(4, 3000)}
+	verdicts := verifyToTheEnd(t, layers, chain...)
+	for _, l := range chain {
+		if !verdicts[l.ID] {
+			t.Errorf("layer %v is not verified", l.ID)
+		}
+	}
+	if bucket.sent != 3950 || len(layers.readings.byLayer) != 0 {
+		t.Errorf("%d of 3950 bytes were read, and %d readings are left", bucket.sent, len(layers.readings.byLayer))
+	}
+}
+
+func TestVerifyStartsAgainWithAnObjectThatChanged(t *testing.T) {
+	for n := range 3 {
+		layers, bucket := meagreLayers()
+		l := bucket.add(1, 3000)
+		if verdicts, _ := layers.Verify(t.Context(), []catalog.Layer{l}); len(verdicts) > 0 {
+			t.Fatal("there is a verdict before all was read")
+		}
+		bucket.objects[layers.repository.PartKey(l.ID, n)][0]++
+		if verifyToTheEnd(t, layers, l)[l.ID] {
+			t.Errorf("a layer is verified although object %d has another first byte", n)
+		}
+	}
+}
+
+func TestAbandonedReadingsAreBounded(t *testing.T) {
+	layers, bucket := meagreLayers()
+	wanted := []catalog.Layer{bucket.add(1, 1000)}
+	for serial := range uint64(2 * maxReadings) {
+		_, _ = layers.Verify(t.Context(), []catalog.Layer{bucket.add(serial+2, 101)})
+		if serial%1000 == 0 {
+			_, _ = layers.Verify(t.Context(), wanted)
+		}
+	}
+	verdicts, err := layers.Verify(t.Context(), wanted)
+	if !verdicts[wanted[0].ID] || len(layers.readings.byLayer) > maxReadings {
+		t.Errorf("the tenth try says %v, and there are %d readings", err, len(layers.readings.byLayer))
+	}
+}
+
+func TestEveryObjectOfALayerCounts(t *testing.T) {
+	for n := range 3 {
+		layers, bucket := meagreLayers()
+		l := bucket.add(1, 3000)
+		key := layers.repository.PartKey(l.ID, n)
+		data := bucket.objects[key]
+		delete(bucket.objects, key)
+		verdicts, err := layers.Present(t.Context(), []catalog.Layer{l})
+		if err != nil || verdicts[l.ID] || bucket.sent > 0 {
+			t.Errorf("without object %d: got %v (%v), after reading %d bytes", n, verdicts, err, bucket.sent)
+		}
+		bucket.objects = map[string][]byte{key: data}
+		if exists, err := layers.Exists(t.Context(), l.ID); !exists {
+			t.Errorf("object %d alone is not found (%v)", n, err)
+		}
+	}
+}
+
+func TestListGivesEachLayerOnceWhereverThePagesEnd(t *testing.T) {
+	layers, bucket := meagreLayers()
+	var want []Listed
+	for serial := uint64(1); len(want) < 12; serial++ {
+		if id := (ids.Layer{Serial: serial}); id.Spread() == 0 {
+			size := 1 + len(want)%6*1000
+			bucket.add(serial, size)
+			bucket.objects[layers.Key(id)+".001.copy"] = []byte("foreign")
+			want = append(want, Listed{ID: id, Size: int64(size)})
+		}
+	}
+	for bucket.page = 1; bucket.page < 60; bucket.page++ {
+		var got []Listed
+		for after := (ids.Layer{}); len(got) <= len(want); {
+			listed, more, err := layers.List(t.Context(), after, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, listed...)
+			if !more {
+				break
+			}
+			after = listed[len(listed)-1].ID
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("with pages of %d: got %v, want %v", bucket.page, got, want)
+		}
+	}
+}

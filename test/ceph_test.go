@@ -1,0 +1,298 @@
+//go:build ceph
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localceph"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/storetest"
+)
+
+// TestCeph runs against a real Ceph, which `make ceph` installs.
+func TestCeph(t *testing.T) {
+	starting, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	ceph, err := localceph.Start(starting, t.TempDir())
+	check(t, err)
+	t.Cleanup(ceph.Close)
+
+	t.Run("Conformance", func(t *testing.T) {
+		settings, err := ceph.NewBucket(t.Context())
+		check(t, err)
+		bucket, err := store.NewS3(settings)
+		check(t, err)
+		storetest.Run(t, bucket)
+	})
+	for _, s := range []struct {
+		name string
+		run  func(onCeph)
+	}{
+		{"MainJob", onCeph.mainJob},
+		{"HostCannotOverwrite", onCeph.hostCannotOverwrite},
+		{"GatewayDiesUnderLoad", onCeph.gatewayDiesUnderLoad},
+		{"LostTailIsFound", onCeph.lostTailIsFound},
+		{"FullQuota", onCeph.fullQuota},
+	} {
+		t.Run(s.name, func(t *testing.T) { s.run(enterCeph(t, ceph)) })
+	}
+}
+
+// onCeph is a world whose nodes have a new bucket of Ceph's.
+type onCeph struct {
+	*world
+	ceph   *localceph.Ceph
+	bucket config.Store
+}
+
+func enterCeph(t *testing.T, ceph *localceph.Ceph) onCeph {
+	bucket, err := ceph.NewBucket(t.Context())
+	check(t, err)
+	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores = []config.Store{bucket}
+		c.Collector.MarkRest = time.Second
+		c.Collector.ReconcileRest = 2 * time.Second
+	}})
+	return onCeph{enter(t, cluster), ceph, bucket}
+}
+
+func (w onCeph) admin(args ...string) {
+	w.Helper()
+	_, err := w.ceph.Admin(w.ctx, args...)
+	w.check(err)
+}
+
+// collectInCeph has Ceph free at once what it would free after two hours.
+func (w onCeph) collectInCeph() { w.admin("gc", "process", "--include-all") }
+
+func (w onCeph) waitUntilNoLayerIsStored() {
+	w.Helper()
+	bucket, err := store.NewS3(w.bucket)
+	w.check(err)
+	eventually(w, "the bucket has no layer", func() bool {
+		objects, _, err := bucket.List(w.ctx, "layers/", "")
+		return err == nil && len(objects) == 0
+	})
+}
+
+func (w onCeph) pushFile(ctx context.Context, parent, path string, partSize int64) (string, error) {
+	snapshot, err := files.Push(ctx, w.host, files.PushOptions{Parent: parent, Files: []files.File{{Name: "disk", Path: path}}, PartSize: partSize})
+	return snapshot.GetId(), err
+}
+
+// mainJob forks a template of several objects, and deletes what the forks rest on.
+func (w onCeph) mainJob() {
+	disk := noise(5*client.DefaultPartSize + 12345)
+	program, err := os.ReadFile(localtest.Binary(w))
+	w.check(err)
+	template := w.cli(0, "push", "disk="+w.file(disk), "memory="+w.file(program))
+	w.expect(w.chain(template)[0].Spec.PartSize > 0, "the template to be one object")
+
+	forks := map[string][]byte{}
+	for range 3 {
+		changed := bytes.Clone(disk)
+		copy(changed[mathrand.N(len(disk)/2):], noise(20_000_000))
+		fork := w.cli(0, "push", "--parent", template, "disk="+w.file(changed))
+		chain := w.chain(fork)
+		w.expect(chain[len(chain)-1].Spec.PartSize == 0, "a layer of 20 MB to have parts")
+		forks[fork] = changed
+	}
+	hold := w.pin(template)
+	w.check(w.sdk.DeleteSnapshot(w.ctx, template))
+	w.waitForMarks()
+	w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))
+	for fork, disk := range forks {
+		w.collectInCeph()
+		w.wantFiles(fork, map[string][]byte{"disk": disk, "memory": program})
+		w.cli(0, "fsck", "--sample", "all", "--whole")
+		w.check(w.sdk.DeleteSnapshot(w.ctx, fork))
+	}
+	w.waitUntilNoLayerIsStored()
+}
+
+// hostCannotOverwrite uses a host's URLs for other bytes. Ceph 16 does not check
+// them against the checksum, so only sealing and the create-only PUT stand in the way.
+func (w onCeph) hostCannotOverwrite() {
+	data := noise(threeParts)
+	zeros := make([]byte, threeParts)
+	draft := w.add("", w.split(data))
+	l := draft.Layers()[0]
+
+	// One PUT begins while there is no object, and ends after the publish.
+	body, sender := io.Pipe()
+	early, err := http.NewRequestWithContext(w.ctx, http.MethodPut, l.Transfer.Parts[1].Url, body)
+	w.check(err)
+	early.ContentLength = partSize
+	for name, value := range l.Transfer.Parts[1].Headers {
+		early.Header.Set(name, value)
+	}
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if resp, err := http.DefaultClient.Do(early); err == nil {
+			resp.Body.Close()
+			status <- resp.StatusCode
+		}
+	}()
+	_, err = sender.Write(zeros[:partSize-1])
+	w.check(err)
+	snapshot, err := draft.Publish(w.ctx, "", nil)
+	w.check(err)
+	_, err = sender.Write(zeros[:1])
+	w.check(errors.Join(err, sender.Close()))
+	got := <-status
+	w.Logf("the PUT that began before the publish got %d", got)
+	w.expect(got != http.StatusOK, "a PUT that began before the publish to be accepted")
+
+	for n, part := range l.Transfer.Parts {
+		w.expect(w.putPart(l, n, zeros) == http.StatusPreconditionFailed, "a second PUT not to get 412")
+		delete(part.Headers, "If-None-Match")
+		w.expect(w.putPart(l, n, zeros) == http.StatusForbidden, "a PUT with no condition not to get 403")
+	}
+	w.check(draft.Release(w.ctx))
+	w.collectInCeph()
+	w.restore(saved{snapshot, draft.Layers()})
+
+	wrong := w.add("", w.split(data))
+	w.putPart(wrong.Layers()[0], 1, zeros)
+	if err := wrong.Seal(w.ctx); err == nil {
+		// A newer Ceph refuses the zeros, and the SDK then sends the right bytes.
+		hold, err := w.host.PinLayer(w.ctx, wrong.Head())
+		w.check(err)
+		w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))
+	} else {
+		w.wantError(err, api.LayerNotSealed)
+	}
+	w.check(wrong.Release(w.ctx))
+}
+
+// gatewayDiesUnderLoad kills the gateway while hosts push, fork and delete.
+// No push may fail, and all that was acknowledged must outlast Ceph's collector.
+func (w onCeph) gatewayDiesUnderLoad() {
+	const hosts, kills, size = 12, 10, 9 << 20
+	// A snapshot's bytes come from its seed. All have more than the 4 MiB that Ceph keeps with an object's name.
+	content := func(seed int64) []byte {
+		data := make([]byte, size)
+		_, _ = mathrand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", seed))).Read(data)
+		return data
+	}
+	var seeds, pushed atomic.Int64
+	var kept sync.Map
+	var stop atomic.Bool
+	var running sync.WaitGroup
+	for range hosts {
+		path := w.file(nil)
+		running.Go(func() {
+			for parent := ""; !stop.Load(); pushed.Add(1) {
+				seed := seeds.Add(1)
+				err := os.WriteFile(path, content(seed), 0o600)
+				// Every other layer has two objects.
+				snapshot, pushErr := w.pushFile(w.ctx, parent, path, seed%2*partSize)
+				if pushErr == nil && parent != "" && seed%3 == 0 {
+					kept.Delete(parent)
+					err = w.sdk.DeleteSnapshot(w.ctx, parent)
+				}
+				if err := errors.Join(err, pushErr); err != nil {
+					w.Error(err)
+					return
+				}
+				kept.Store(snapshot, seed)
+				parent = snapshot
+			}
+		})
+	}
+	defer running.Wait()
+	defer stop.Store(true)
+	for range kills {
+		goal := pushed.Load() + hosts + mathrand.Int64N(hosts)
+		eventually(w, "the hosts have made progress", func() bool { return pushed.Load() >= goal })
+		w.ceph.KillGateway()
+		w.check(w.ceph.StartGateway(w.ctx))
+	}
+	stop.Store(true)
+	running.Wait()
+
+	w.waitForMarks()
+	w.collectInCeph()
+	w.cli(0, "fsck", "--sample", "all", "--whole")
+	restored := 0
+	for snapshot, seed := range kept.Range {
+		w.wantFiles(snapshot.(string), map[string][]byte{"disk": content(seed.(int64))})
+		restored++
+	}
+	w.Logf("%d kills during %d pushes; the %d snapshots that were not deleted were all restored", kills, pushed.Load(), restored)
+	for snapshot := range kept.Range {
+		w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot.(string)))
+	}
+	w.waitUntilNoLayerIsStored()
+}
+
+// lostTailIsFound removes what Ceph keeps of an object beyond its first 4 MiB.
+// The gateway still lists that object, and answers a HEAD.
+func (w onCeph) lostTailIsFound() {
+	tails := func() []string {
+		out, err := w.ceph.Rados(w.ctx, "--pool", "default.rgw.buckets.data", "ls")
+		w.check(err)
+		return strings.Fields(string(out))
+	}
+	before := strings.Join(tails(), " ")
+	snapshot, err := w.pushFile(w.ctx, "", w.file(noise(6<<20)), 0)
+	w.check(err)
+	for _, name := range tails() {
+		if strings.Contains(name, "__shadow_") && !strings.Contains(before, name) {
+			_, err := w.ceph.Rados(w.ctx, "--pool", "default.rgw.buckets.data", "rm", name)
+			w.check(err)
+		}
+	}
+	w.wantText(w.cli(5, "fsck"), w.chain(snapshot)[0].Id+" is missing or damaged")
+}
+
+// fullQuota fills the bucket, and then empties it by deleting snapshots.
+func (w onCeph) fullQuota() {
+	w.admin("quota", "set", "--uid", localceph.User, "--bucket", w.bucket.Bucket, "--quota-scope", "bucket", "--max-size", "128M")
+	w.admin("quota", "enable", "--uid", localceph.User, "--bucket", w.bucket.Bucket, "--quota-scope", "bucket")
+	kept := map[string][]byte{}
+	// Ever smaller files take up the last of the room.
+	for size := 16 << 20; size > 0 && len(kept) < 100; {
+		data := noise(size)
+		snapshot, err := w.pushFile(w.ctx, "", w.file(data), partSize)
+		if err == nil {
+			kept[snapshot] = data
+			continue
+		}
+		w.wantText(err.Error(), "QuotaExceeded")
+		size /= 8
+	}
+	w.expect(len(kept) > 0 && len(kept) < 100, fmt.Sprint(len(kept), " snapshots to fit"))
+	w.collectInCeph()
+	for snapshot, data := range kept {
+		w.wantFiles(snapshot, map[string][]byte{"disk": data})
+		w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
+	}
+	w.waitUntilNoLayerIsStored()
+	data := noise(16 << 20)
+	snapshot, err := w.pushFile(w.ctx, "", w.file(data), partSize)
+	w.check(err)
+	w.collectInCeph()
+	w.wantFiles(snapshot, map[string][]byte{"disk": data})
+}
