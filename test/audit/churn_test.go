@@ -476,16 +476,26 @@ func (j *job) abandon() {
 	j.later(func() { j.upload(draft, contents) })
 }
 
-// abandonParts has an upload in parts begun, and sends none of them.
+// abandonParts sends only the second of a layer's two parts, and gives up. That
+// part lands again once the layer may be long gone.
 func (j *job) abandonParts() {
-	part := sha256.Sum256([]byte(token()))
+	const partSize = 64 << 10
+	content := strings.Repeat(token(), partSize)[:partSize]
+	part := sha256.Sum256([]byte(content))
 	draft, ok := j.ask(event{Op: "add"}, "AddLayers", fields{"presign": true, "layers": []fields{{
-		"kind": "disk", "size": 16 << 20, "sha256": digest(append(part[:], part[:]...)),
-		"partSize": 8 << 20, "partSha256": slices.Repeat([]string{hex.EncodeToString(part[:])}, 2),
+		"kind": "disk", "size": 2 * partSize, "sha256": digest(append(part[:], part[:]...)),
+		"partSize": partSize, "partSha256": slices.Repeat([]string{hex.EncodeToString(part[:])}, 2),
 	}}})
 	if ok {
 		j.note(event{Op: "layer", Layer: draft.Hold.Layer, Got: draft.Layers[0].Key})
+		send := func() {
+			if parts := draft.Layers[0].Transfer.Parts; len(parts) > 0 {
+				j.put(parts[1], content)
+			}
+		}
+		send()
 		j.release(draft.Hold.ID)
+		j.later(send)
 	}
 }
 

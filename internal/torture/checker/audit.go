@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"path"
-
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
 
@@ -44,8 +42,8 @@ func (c *checker) finishBucket(e *history.Event) {
 	present := map[string]bool{}
 	for _, key := range e.Keys {
 		present[key] = true
-		if l := c.layers[path.Base(key)]; c.isLayerKey(key) && (l == nil || l.needed.until < e.Start) {
-			c.fail(Reclaimed, "nothing refers to %s, but its object is still in the bucket at %s", id(path.Base(key)), e.Start)
+		if l := c.layers[history.LayerOf(key)]; c.isLayerKey(key) && (l == nil || l.needed.until < e.Start) {
+			c.fail(Reclaimed, "nothing refers to %s, but its object is still in the bucket at %s", id(history.LayerOf(key)), e.Start)
 		}
 	}
 	for _, l := range c.made {

@@ -209,7 +209,7 @@ func (c *checker) addDelete(e *history.Event) {
 			c.fail(OwnKeysOnly, "%s is not a layer of this repository, but its DELETE was sent at %s", id(key), e.Start)
 			continue
 		}
-		l := c.layer(path.Base(key))
+		l := c.layer(history.LayerOf(key))
 		l.deleteSent = min(l.deleteSent, e.Start)
 		l.sawGone(span{e.Start, e.Start, e.Op, "sent to the store"})
 	}
@@ -217,7 +217,7 @@ func (c *checker) addDelete(e *history.Event) {
 		if scratchKey.MatchString(key) {
 			continue
 		}
-		l := c.layer(path.Base(key))
+		l := c.layer(history.LayerOf(key))
 		l.deleted = min(l.deleted, e.End)
 	}
 }

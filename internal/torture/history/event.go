@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"path"
+	"strings"
 	"time"
 )
 
@@ -144,6 +146,12 @@ type Spec struct {
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
 }
+
+// SecondPart ends the key of the second object of a layer in parts.
+const SecondPart = ".001"
+
+// LayerOf returns the ID of the layer that a key belongs to.
+func LayerOf(key string) string { return strings.TrimSuffix(path.Base(key), SecondPart) }
 
 // A Layer is a layer as a reply described it.
 type Layer struct {

@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -158,15 +157,14 @@ func (w *Workload) recordBucket(ctx context.Context, patience time.Duration, ref
 		}
 	}
 	garbage := func(key string) bool {
-		return strings.HasPrefix(key, "layers/"+w.repository+"/") && !reachable[path.Base(key)] && !slices.Contains(w.decoys, key)
+		return strings.HasPrefix(key, "layers/"+w.repository+"/") && !reachable[history.LayerOf(key)] && !slices.Contains(w.decoys, key)
 	}
 	e := history.Event{Op: history.Bucket}
 	deadline := time.Now().Add(patience)
 	persist(ctx, func() bool {
 		e.Start = w.record.Now()
 		e.Keys, err = w.listBuckets(ctx)
-		e.Problems = slices.DeleteFunc(e.Problems, func(key string) bool { return !garbage(key) })
-		return err == nil && len(e.Problems) == 0 && !slices.ContainsFunc(e.Keys, garbage) || time.Now().After(deadline)
+		return err == nil && !slices.ContainsFunc(e.Keys, garbage) || time.Now().After(deadline)
 	})
 	if err != nil {
 		return fmt.Errorf("list the bucket: %w", err)

@@ -171,7 +171,7 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 	case history.AddLayers:
 		request := &api.AddLayersRequest{Token: a.Token, Holder: a.Holder, Parent: a.Layer, Presign: true}
 		for _, s := range a.Specs {
-			request.Layers = append(request.Layers, &api.LayerSpec{Kind: s.Kind, Size: s.Size, Sha256: s.SHA256})
+			request.Layers = append(request.Layers, declare(s))
 		}
 		r, err := stub.AddLayers(ctx, request)
 		a.Things, a.Layers = []history.Thing{holdOf(r.GetHold())}, a.take(r.GetLayers())

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -72,18 +73,79 @@ func inDoubt(status int) bool {
 }
 
 // put makes one attempt to upload a layer's bytes, or if altered, other bytes.
+// It sends the parts of a layer in order, and stops at the first that fails.
 func (w *Workload) put(ctx context.Context, l *Layer, t *api.Transfer, data []byte, altered bool) string {
-	e := history.Event{Op: history.Upload, Start: w.record.Now(), Layer: l.ID, Altered: altered}
-	switch status, body := w.transfer(ctx, http.MethodPut, t, data); {
-	case status == http.StatusOK, status == http.StatusPreconditionFailed && !altered:
-		e.Result = history.OK
-	case inDoubt(status):
+	e := history.Event{Op: history.Upload, Start: w.record.Now(), Layer: l.ID, Altered: altered, Result: history.OK}
+	pieces := split(data)
+	for i, object := range objectsOf(t) {
+		status, body := w.transfer(ctx, http.MethodPut, object, pieces[i])
+		if status == http.StatusOK || status == http.StatusPreconditionFailed && !altered {
+			continue
+		}
 		e.Result = history.Unavailable
-	default:
-		e.Result, e.Detail = history.Refused, fmt.Sprintf("%d %.200s", status, body)
+		if !inDoubt(status) {
+			e.Result = history.Refused
+			e.Detail = fmt.Sprintf("%d %.200s", status, body)
+		}
+		break
 	}
 	w.record.Add(e)
 	return e.Result
+}
+
+// partSize is the smallest that nodes allow. A larger layer has two parts.
+const partSize = 64 << 10
+
+// split returns the bytes of each of a layer's objects.
+func split(data []byte) [][]byte {
+	if len(data) <= partSize {
+		return [][]byte{data}
+	}
+	return [][]byte{data[:partSize], data[partSize:]}
+}
+
+// objectsOf returns the request for each of a layer's objects.
+func objectsOf(t *api.Transfer) []*api.Transfer {
+	if len(t.GetParts()) > 0 {
+		return t.Parts
+	}
+	return []*api.Transfer{t}
+}
+
+// partSums has the checksums of each layer's parts, by its own. They are in no
+// reply, so they are kept here and not in the record.
+var partSums sync.Map
+
+// describe returns the spec of a new layer.
+func describe(kind string, data []byte) history.Spec {
+	pieces := split(data)
+	spec := history.Spec{Kind: kind, Size: int64(len(data)), SHA256: layerChecksum(pieces)}
+	if len(pieces) > 1 {
+		partSums.Store(spec.SHA256, []string{checksum(pieces[0]), checksum(pieces[1])})
+	}
+	return spec
+}
+
+// declare is the inverse of describe, for a request.
+func declare(s history.Spec) *api.LayerSpec {
+	spec := &api.LayerSpec{Kind: s.Kind, Size: s.Size, Sha256: s.SHA256}
+	if sums, inParts := partSums.Load(s.SHA256); inParts {
+		spec.PartSize = partSize
+		spec.PartSha256 = sums.([]string)
+	}
+	return spec
+}
+
+func layerChecksum(pieces [][]byte) string {
+	if len(pieces) == 1 {
+		return checksum(pieces[0])
+	}
+	var sums []byte
+	for _, piece := range pieces {
+		sum := sha256.Sum256(piece)
+		sums = append(sums, sum[:]...)
+	}
+	return checksum(sums)
 }
 
 // upload stores a layer's bytes, and reports whether the store has them.
@@ -128,25 +190,46 @@ func (w *Workload) Read(ctx context.Context, head *Layer, grant Answer) string {
 func (w *Workload) get(ctx context.Context, l *Layer, grant Answer) (result, detail string) {
 	t := grant.transfers[l.ID]
 	if t == nil || grant.Op != history.Pin {
-		b := w.bucketOf(l)
-		u, err := b.PresignedGetObject(ctx, b.name, l.key, time.Hour, nil)
+		var err error
+		t, err = w.presignGets(ctx, l)
 		if err != nil {
 			return history.Refused, err.Error()
 		}
-		t = &api.Transfer{Url: u.String()}
 	}
-	switch status, body := w.transfer(ctx, http.MethodGet, t, nil); {
-	case status == http.StatusOK && checksum(body) == l.sha256:
-		return history.OK, ""
-	case status == http.StatusOK:
+	var pieces [][]byte
+	for _, object := range objectsOf(t) {
+		switch status, body := w.transfer(ctx, http.MethodGet, object, nil); {
+		case status == http.StatusOK:
+			pieces = append(pieces, body)
+		case status == http.StatusNotFound:
+			return history.Missing, ""
+		case inDoubt(status):
+			return history.Unavailable, ""
+		default:
+			return history.Refused, fmt.Sprintf("%d %.200s", status, body)
+		}
+	}
+	if layerChecksum(pieces) != l.sha256 {
 		return history.Corrupt, ""
-	case status == http.StatusNotFound:
-		return history.Missing, ""
-	case inDoubt(status):
-		return history.Unavailable, ""
-	default:
-		return history.Refused, fmt.Sprintf("%d %.200s", status, body)
 	}
+	return history.OK, ""
+}
+
+func (w *Workload) presignGets(ctx context.Context, l *Layer) (*api.Transfer, error) {
+	keys := []string{l.key}
+	if _, inParts := partSums.Load(l.sha256); inParts {
+		keys = append(keys, l.key+history.SecondPart)
+	}
+	b := w.bucketOf(l)
+	t := &api.Transfer{}
+	for _, key := range keys {
+		u, err := b.PresignedGetObject(ctx, b.name, key, time.Hour, nil)
+		if err != nil {
+			return nil, err
+		}
+		t.Parts = append(t.Parts, &api.Transfer{Url: u.String()})
+	}
+	return t, nil
 }
 
 func checksum(data []byte) string {

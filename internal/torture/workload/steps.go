@@ -124,12 +124,16 @@ type draft struct {
 func (s *Session) add(parent *Layer, count int) (d draft, ok bool) {
 	request := s.Request(history.AddLayers, parent)
 	for range count {
-		data := make([]byte, s.IntN(40)*s.IntN(40))
+		size := s.IntN(40) * s.IntN(40)
+		if s.oneIn(50) {
+			size += partSize + 1
+		}
+		data := make([]byte, size)
 		for i := range data {
 			data[i] = byte(s.Uint32())
 		}
 		kind := []string{"memory", "disk"}[s.IntN(2)]
-		request.Specs = append(request.Specs, history.Spec{Kind: kind, Size: int64(len(data)), SHA256: checksum(data)})
+		request.Specs = append(request.Specs, describe(kind, data))
 		d.data = append(d.data, data)
 	}
 	if d.Hold, ok = s.grant(request); !ok || d.Head.depth < count {
