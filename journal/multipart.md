@@ -1,5 +1,7 @@
 # Multipart uploads
 
+**This design was replaced by [plain objects](plain-objects.md)** after it lost data on Ceph. What it says of the checksum still holds.
+
 ## The problem
 
 One PUT carries at most 5 GiB, is sent again whole if it fails, and is slow: 380 MiB/s into the local store, against 950

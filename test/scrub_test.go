@@ -151,7 +151,9 @@ func TestALayerIsDeletedOnlyWhenEveryPartIs(t *testing.T) {
 	})
 	s := w.publishInParts()
 	w.delete(s)
-	eventually(w, "the deletion of the part has been repeated", func() bool { return refusals.Load() >= 3 })
+	eventually(w, "the deletion of the part has been repeated", func() bool {
+		return refusals.Load() >= 3 || w.collector(0).DeletedLayers > 0
+	})
 	w.expect(w.collector(0).DeletedLayers == 0, "the layer to count as deleted")
 	healed.Store(true)
 	w.waitUntilEmpty()

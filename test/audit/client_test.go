@@ -173,7 +173,7 @@ type (
 	transfer struct {
 		URL     string
 		Headers map[string]string
-		Parts []transfer
+		Parts   []transfer
 	}
 )
 

@@ -209,7 +209,7 @@ var forbidden = map[Rule]map[string]func(story){
 	},
 	Reclaimed: {
 		"garbage stays":        func(s story) { s["empty bucket"].Keys = s["full bucket"].Keys },
-		"a late part stays": func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("leaf") + h.SecondPart} },
+		"a late part stays":    func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("leaf") + h.SecondPart} },
 		"a stray stays":        func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("stray")} },
 		"a fence leaks a hold": func(s story) { delete(s, "release"); s.move("fence", 40); s.again("holds", 75).Settled = true },
 	},
