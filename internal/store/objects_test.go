@@ -25,6 +25,7 @@ type meagre struct {
 	objects map[string][]byte
 	page    int
 	perRead int64
+	hollow  string // the key of an object that only a GET misses
 
 	mu   sync.Mutex
 	sent int64
@@ -41,6 +42,9 @@ func (m *meagre) Head(_ context.Context, key string) (Head, error) {
 }
 
 func (m *meagre) OpenFrom(_ context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	if key == m.hollow {
+		return nil, "", ErrMissing
+	}
 	data := m.objects[key][offset:]
 	data = data[:min(int64(len(data)), m.perRead)]
 	m.mu.Lock()
@@ -153,6 +157,20 @@ func TestEveryObjectOfALayerCounts(t *testing.T) {
 		bucket.objects = map[string][]byte{key: data}
 		if exists, err := layers.Exists(t.Context(), l.ID); !exists {
 			t.Errorf("object %d alone is not found (%v)", n, err)
+		}
+	}
+}
+
+func TestReadTailsFindsWhatAHeadMisses(t *testing.T) {
+	layers, bucket := meagreLayers()
+	bucket.perRead = tailSize
+	whole := bucket.add(1, 3000)
+	l := bucket.add(2, 3000)
+	for n := range 3 {
+		bucket.hollow = layers.repository.PartKey(l.ID, n)
+		verdicts, err := layers.ReadTails(t.Context(), []catalog.Layer{whole, l})
+		if err != nil || !verdicts[whole.ID] || verdicts[l.ID] {
+			t.Errorf("object %d has lost its end unnoticed: got %v (%v)", n, verdicts, err)
 		}
 	}
 }

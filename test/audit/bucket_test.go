@@ -42,7 +42,7 @@ func (a *audit) tryTheStore() {
 		a.expect("trespass", fmt.Sprint(what, ": ", status), status/100 == 2, false)
 	}
 	moved := func(to transfer, old, key string) transfer {
-		return transfer{strings.Replace(to.URL, old, key, 1), to.Headers}
+		return transfer{URL: strings.Replace(to.URL, old, key, 1), Headers: to.Headers}
 	}
 	for _, to := range []transfer{put, get} {
 		try("DELETE with a URL", http.MethodDelete, to, nil, "")
