@@ -41,7 +41,7 @@ func TestCeph(t *testing.T) {
 		check(t, err)
 		bucket, err := store.NewS3(settings)
 		check(t, err)
-		storetest.RunWithoutChecksums(t, bucket)
+		storetest.Run(t, bucket)
 	})
 	for _, s := range []struct {
 		name string
