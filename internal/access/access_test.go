@@ -3,7 +3,10 @@ package access
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -97,4 +100,44 @@ func TestRevocationsWhileTheStoreIsDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantReason(t, "one whose file is damaged", start(t, down, dir).authenticate(bad), api.Unavailable)
+}
+
+// unread is a body that must not be read.
+type unread struct{ *testing.T }
+
+func (u unread) Read([]byte) (int, error) {
+	u.Error("the request was read")
+	return 0, io.EOF
+}
+
+func TestACallIsRefusedBeforeItsRequestIsRead(t *testing.T) {
+	g := start(t, &outside{}, t.TempDir())
+	req := httptest.NewRequest(http.MethodPost, api.RepositoryServiceAddLayersProcedure, unread{t})
+	wantReason(t, "a user", g.allowRequest(caller(certs.User, "a"), req), api.PermissionDenied)
+	wantReason(t, "a host", g.allowRequest(caller(certs.Host, "a"), req), "")
+}
+
+func TestAnOpenNodeRefusesWebPages(t *testing.T) {
+	node := ProtectOpen(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"catalog.example"})
+	for _, c := range []struct {
+		host, site string
+		want       int
+	}{
+		{"127.0.0.1:7400", "", http.StatusOK},
+		{"[::1]:7400", "", http.StatusOK},
+		{"localhost:7400", "same-origin", http.StatusOK},
+		{"Catalog.example", "", http.StatusOK},
+		{"evil.example:7400", "same-origin", http.StatusMisdirectedRequest},
+		{"127.0.0.1.evil.example", "same-origin", http.StatusMisdirectedRequest},
+		{"127.0.0.1:7400", "cross-site", http.StatusForbidden},
+	} {
+		req := httptest.NewRequest(http.MethodPost, api.RepositoryServiceDeleteSnapshotProcedure, nil)
+		req.Host = c.host
+		req.Header.Set("Sec-Fetch-Site", c.site)
+		reply := httptest.NewRecorder()
+		node.ServeHTTP(reply, req)
+		if reply.Code != c.want {
+			t.Errorf("%s from a page that is %q got %d", c.host, c.site, reply.Code)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/limit"
 	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
@@ -98,7 +99,10 @@ type (
 
 // ConnContext is for the http.Server whose handler Protect wraps.
 func ConnContext(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, c.(*tls.Conn).NetConn())
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, c)
 }
 
 // Protect wraps everything that the node serves.
@@ -115,18 +119,37 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		} else if req.Header.Get("Upgrade") != "" { // Raft's messages are not checked one by one
 			defer g.revoked.closeWith(who.ID, req.Context().Value(connKey{}).(net.Conn))()
 		}
-		if roles := rolesFor(req); roles != nil {
-			err := g.authenticate(who)
-			if err == nil && !slices.Contains(roles, who.Role) {
-				err = denied(who, "may not use %.100s", req.URL.Path)
-			}
-			if err != nil {
-				_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
-				return
-			}
+		if g.authenticate(who) == nil {
+			limit.Identify(req.Context(), limit.Caller{Rank: ranks[who.Role], Name: who.ID}, func() error { return g.authenticate(who) })
+		} else {
+			w.Header().Set("Connection", "close")
+		}
+		if err := g.allowRequest(who, req); err != nil {
+			_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
+			return
 		}
 		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), identityKey{}, who)))
 	})
+}
+
+var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}
+
+// allowRequest decides all that can be decided before the request's body is read.
+func (g *Guard) allowRequest(who *certs.Identity, req *http.Request) error {
+	roles := rolesFor(req)
+	if roles == nil {
+		return nil
+	}
+	if err := g.authenticate(who); err != nil {
+		return err
+	}
+	if !slices.Contains(roles, who.Role) {
+		return denied(who, "may not use %.100s", req.URL.Path)
+	}
+	if strings.HasPrefix(req.URL.Path, repositoryCalls) {
+		return g.allow(who, req.URL.Path)
+	}
+	return nil
 }
 
 func identity(ctx context.Context) *certs.Identity {
@@ -148,9 +171,11 @@ func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 func (g *Guard) Trunks(h *trunk.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		who := identity(req.Context())
-		h.Checking(func(ctx context.Context, procedure string, request any) error {
+		allow := func(procedure string) error { return g.allow(who, procedure) }
+		check := func(ctx context.Context, procedure string, request any) error {
 			return g.check(ctx, who, procedure, request)
-		}).ServeHTTP(w, req)
+		}
+		h.Checking(allow, check).ServeHTTP(w, req)
 	})
 }
 

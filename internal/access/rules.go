@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,59 +19,109 @@ const (
 	peerCalls       = "/" + api.PeerServiceName + "/"
 )
 
-// errNoRule is the answer unless a rule gives another.
-var errNoRule = errors.New("no rule allows the call")
-
 func denied(who *certs.Identity, format string, args ...any) error {
 	return api.Errorf(api.PermissionDenied, "the %s %q %s", who.Role, who.Name, fmt.Sprintf(format, args...))
 }
 
-// check returns nil if who may make this call.
-func (g *Guard) check(ctx context.Context, who *certs.Identity, procedure string, request any) error {
-	if err := g.authenticate(who); err != nil || who.Role == certs.Node {
-		return err
+// A rule looks at the request of a call that its role may make.
+type rule func(g *Guard, ctx context.Context, who *certs.Identity, request any) error
+
+// ruleFor makes a rule of a function that knows the type of its request.
+func ruleFor[Request any](check func(*Guard, context.Context, *certs.Identity, Request) error) rule {
+	return func(g *Guard, ctx context.Context, who *certs.Identity, request any) error {
+		return check(g, ctx, who, request.(Request))
 	}
-	err := errNoRule
-	switch public := strings.HasPrefix(procedure, repositoryCalls); {
-	case who.Role == certs.Admin && (public || strings.HasPrefix(procedure, adminCalls) || strings.HasPrefix(procedure, accessCalls)):
-		err = nil
-	case who.Role == certs.Host && public:
-		err = g.checkHost(ctx, who, request)
-	case who.Role == certs.User && public:
-		err = g.checkUser(ctx, who, request)
-	}
-	if err == errNoRule {
-		return denied(who, "may not call %s", procedure)
-	}
-	return err
 }
 
-// checkHost lets a host act as itself. It runs the VMs of all users, so it may
+func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
+
+// hostRules let a host act as itself. It runs the VMs of all users, so it may
 // read and publish in every namespace, but it can neither list nor delete.
-func (g *Guard) checkHost(ctx context.Context, who *certs.Identity, request any) error {
-	switch req := request.(type) {
-	case *api.PinRequest, *api.AddLayersRequest, *api.PublishRequest, *api.ListHoldsRequest, *api.HeartbeatRequest, *api.FenceHostRequest:
-		holder, err := ids.ParseHolder(req.(interface{ GetHolder() string }).GetHolder())
-		if err != nil {
-			return api.Errorf(api.InvalidArgument, "holder: %v", err)
+var hostRules = map[string]rule{
+	api.RepositoryServicePinProcedure:          ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceListHoldsProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceHeartbeatProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceGetHoldProcedure:      ruleFor((*Guard).getsOwnHold),
+	api.RepositoryServiceReleaseProcedure:      ruleFor((*Guard).ofOwnHold),
+	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).asOwnHost),
+	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).asOwnHost),
+	api.RepositoryServiceSealProcedure:         always,
+	api.RepositoryServiceGetLayerProcedure:     always,
+	api.RepositoryServiceGetSnapshotProcedure:  always,
+	api.RepositoryServiceGetNameProcedure:      always,
+	api.RepositoryServiceGetTopologyProcedure:  always,
+}
+
+// userRules keep a user to their namespaces.
+var userRules = map[string]rule{
+	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).inOwnNamespace),
+	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).ofOwnSnapshot),
+	api.RepositoryServiceDeleteSnapshotProcedure: ruleFor((*Guard).ofOwnSnapshot),
+	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsOwnName),
+	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsOwnNames),
+	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsOwnName),
+	api.RepositoryServiceGetTopologyProcedure:    always,
+}
+
+// ruleOf returns nil if the role may never make the call.
+func ruleOf(role certs.Role, procedure string) rule {
+	switch role {
+	case certs.Node:
+		return always
+	case certs.Admin:
+		if strings.HasPrefix(procedure, repositoryCalls) || strings.HasPrefix(procedure, adminCalls) || strings.HasPrefix(procedure, accessCalls) {
+			return always
 		}
-		return g.ownHolder(ctx, who, holder.Number)
-	case *api.GetHoldRequest:
-		return g.getsOwnHold(ctx, who, req)
-	case *api.ReleaseRequest:
-		hold, err := ids.ParseHold(req.Hold)
-		if err != nil {
-			return api.Errorf(api.InvalidArgument, "hold: %v", err)
-		}
-		return g.ownHolder(ctx, who, hold.Holder)
-	case *api.RegisterHostRequest:
-		return ownHost(who, req.Host)
-	case *api.ListHoldersRequest:
-		return ownHost(who, req.Host)
-	case *api.SealRequest, *api.GetLayerRequest, *api.GetSnapshotRequest, *api.GetNameRequest, *api.GetTopologyRequest:
-		return nil
+	case certs.Host:
+		return hostRules[procedure]
+	case certs.User:
+		return userRules[procedure]
 	}
-	return errNoRule
+	return nil
+}
+
+// allow returns nil if who may make a call of this kind. It needs no request,
+// so a caller that is refused cannot make the node read or decode one.
+func (g *Guard) allow(who *certs.Identity, procedure string) error {
+	if err := g.authenticate(who); err != nil {
+		return err
+	}
+	if ruleOf(who.Role, procedure) == nil {
+		return denied(who, "may not call %.100s", procedure)
+	}
+	return nil
+}
+
+// check returns nil if who may make this very call. It asks allow again,
+// because the credential may have been revoked while the request arrived.
+func (g *Guard) check(ctx context.Context, who *certs.Identity, procedure string, request any) error {
+	if err := g.allow(who, procedure); err != nil {
+		return err
+	}
+	return ruleOf(who.Role, procedure)(g, ctx, who, request)
+}
+
+func (g *Guard) asOwnHolder(ctx context.Context, who *certs.Identity, req interface{ GetHolder() string }) error {
+	holder, err := ids.ParseHolder(req.GetHolder())
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "holder: %v", err)
+	}
+	return g.ownHolder(ctx, who, holder.Number)
+}
+
+func (g *Guard) ofOwnHold(ctx context.Context, who *certs.Identity, req interface{ GetHold() string }) error {
+	hold, err := ids.ParseHold(req.GetHold())
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "hold: %v", err)
+	}
+	return g.ownHolder(ctx, who, hold.Holder)
+}
+
+func (*Guard) asOwnHost(_ context.Context, who *certs.Identity, req interface{ GetHost() string }) error {
+	return ownHost(who, req.GetHost())
 }
 
 // ownHost lets the host "a" be "a/cli" too, and so on.
@@ -92,31 +141,30 @@ func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint3
 	return ownHost(who, host)
 }
 
-// checkUser keeps a user to their namespaces.
-func (g *Guard) checkUser(ctx context.Context, who *certs.Identity, request any) error {
-	switch req := request.(type) {
-	case *api.ListSnapshotsRequest:
-		return ownNamespace(who, cmp.Or(req.Namespace, "default"))
-	case *api.GetSnapshotRequest:
+func (*Guard) inOwnNamespace(_ context.Context, who *certs.Identity, req *api.ListSnapshotsRequest) error {
+	return ownNamespace(who, cmp.Or(req.Namespace, "default"))
+}
+
+func (g *Guard) ofOwnSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
+	return g.ownSnapshot(ctx, who, req.GetSnapshot())
+}
+
+func (*Guard) getsOwnName(_ context.Context, who *certs.Identity, req *api.GetNameRequest) error {
+	return ownName(who, req.Name)
+}
+
+func (g *Guard) listsOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest) error {
+	if req.Snapshot != "" {
 		return g.ownSnapshot(ctx, who, req.Snapshot)
-	case *api.DeleteSnapshotRequest:
-		return g.ownSnapshot(ctx, who, req.Snapshot)
-	case *api.GetNameRequest:
-		return ownName(who, req.Name)
-	case *api.ListNamesRequest:
-		if req.Snapshot != "" {
-			return g.ownSnapshot(ctx, who, req.Snapshot)
-		}
-		return ownName(who, req.Prefix)
-	case *api.SetNameRequest:
-		if err := ownName(who, req.Name); err != nil || req.Snapshot == "" {
-			return err
-		}
-		return g.ownSnapshot(ctx, who, req.Snapshot) // a name would keep its owner from deleting it
-	case *api.GetTopologyRequest:
-		return nil
 	}
-	return errNoRule
+	return ownName(who, req.Prefix)
+}
+
+func (g *Guard) setsOwnName(ctx context.Context, who *certs.Identity, req *api.SetNameRequest) error {
+	if err := ownName(who, req.Name); err != nil || req.Snapshot == "" {
+		return err
+	}
+	return g.ownSnapshot(ctx, who, req.Snapshot) // a name would keep its owner from deleting it
 }
 
 func ownNamespace(who *certs.Identity, namespace string) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/panics"
 )
 
 const (
@@ -149,5 +150,17 @@ func (l *Loop) decide(c call) {
 		c.done <- err // its caller has gone, so spare the work
 		return
 	}
-	l.order.Decide(c.decide, func(err error) { c.done <- err })
+	l.order.Decide(c.decideOrAbort, func(err error) { c.done <- err })
+}
+
+// decideOrAbort has the order undo a decision that panics, as it undoes one that
+// cannot read a row. The other decisions of its group are committed as usual.
+func (c call) decideOrAbort(tx *catalog.Tx) {
+	defer func() {
+		value := recover()
+		if value != nil {
+			tx.Abort(panics.Error("a decision", value))
+		}
+	}()
+	c.decide(tx)
 }

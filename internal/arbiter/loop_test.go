@@ -148,3 +148,27 @@ func TestOnlyABusyShardWaitsForLargerGroups(t *testing.T) {
 		}
 	})
 }
+
+func TestADecisionThatPanicsIsUndone(t *testing.T) {
+	order, err := Begin(t.Context(), memory.New(), Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	loop := NewLoop(order)
+	go loop.Run(t.Context())
+	err = loop.Do(t.Context(), Grant, func(tx *catalog.Tx) {
+		tx.Found("secret", 1)
+		_, _ = tx.Register("host", "boot")
+		panic("a bug")
+	})
+	if err == nil {
+		t.Error("the decision was confirmed")
+	}
+	if err := loop.Do(t.Context(), Grant, func(*catalog.Tx) {}); err != nil {
+		t.Fatalf("the next decision failed: %v", err)
+	}
+	view := loop.Committed()
+	if view.State().Ready || len(view.HoldersByNumber([]uint32{1})) > 0 {
+		t.Error("half a decision was committed")
+	}
+}

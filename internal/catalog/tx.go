@@ -42,6 +42,9 @@ func NewTx(rows Rows, state *State, env Env) *Tx {
 	return &Tx{View: View{shard: env.Shard, rows: rows}, State: state, env: env, writes: rows}
 }
 
+// Abort makes the decision fail, so that it is undone.
+func (tx *Tx) Abort(err error) { tx.fail(err) }
+
 func (tx *Tx) put(k key, r row) { tx.writes.Put(k, encode(r)) }
 func (tx *Tx) mark(k key)       { tx.writes.Put(k, nil) }
 func (tx *Tx) remove(k key)     { tx.writes.Delete(k) }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/panics"
 )
 
 // A Chore is repeated for as long as its context lives.
@@ -47,12 +49,18 @@ func Run(ctx context.Context, log *slog.Logger, chores []Chore) {
 	wg.Wait()
 }
 
+// step survives a panic. A row that causes one would cause it on the next leader too.
+func (c Chore) step(ctx context.Context) (rest time.Duration, err error) {
+	defer panics.Recover(c.Name, &err)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return c.Step(ctx)
+}
+
 func (c Chore) repeat(ctx context.Context, log *slog.Logger) {
 	var logged time.Time
 	for ctx.Err() == nil {
-		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
-		rest, err := c.Step(stepCtx)
-		cancel()
+		rest, err := c.step(ctx)
 		bell := c.Bell
 		if err != nil {
 			rest, bell = restAfterError, nil

@@ -25,6 +25,8 @@ type Node struct {
 	Dir    string `toml:"dir"`
 	// Credential is the node's file from `tidemark certs issue`. It turns on TLS and authentication.
 	Credential string `toml:"credential,omitempty"`
+	// Aliases are more host names that a node with no credential answers to, such as a load balancer's.
+	Aliases []string `toml:"aliases,omitempty"`
 
 	// Founders are the URLs of the cluster's first nodes, the same on every
 	// node. A node that is not among them joins through them.

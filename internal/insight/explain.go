@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/panics"
 )
 
 const (
@@ -107,7 +108,8 @@ func (w *walk) take(ctx context.Context, n int) error {
 	answers := make([]*api.Keepers, n)
 	group, ctx := errgroup.WithContext(ctx)
 	for shard, at := range places {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Recover("reading references", &err)
 			req := &api.ReadKeepersRequest{Shard: shard}
 			for _, i := range at {
 				req.Layers = append(req.Layers, steps[i].layer)

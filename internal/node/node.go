@@ -4,14 +4,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -117,24 +114,4 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	n.engine = replicas
 	mux.Handle("/cluster/", replicas.Handler())
 	return replicas.Rejoined, nil
-}
-
-func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	s := &http.Server{
-		Handler: handler, Protocols: &protocols, ReadHeaderTimeout: 10 * time.Second,
-		// Enough that a shard's failover does not clog a busy connection. With more,
-		// net/http slows down, and clients open no other (journal/stock-clients.md).
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: server.MaxStreams},
-		// Close does not reach upgraded connections.
-		BaseContext: func(net.Listener) context.Context { return ctx },
-	}
-	defer context.AfterFunc(ctx, func() { s.Close() })()
-	if err := n.secure(ctx, s)(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

@@ -28,9 +28,11 @@ func (n *node) loadCredential() (err error) {
 // returns the way to run it.
 func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Listener) error) {
 	if n.credential == nil {
+		s.Handler = access.ProtectOpen(s.Handler, append(n.config.Aliases, n.config.Host()))
 		return s.Serve
 	}
-	s.Handler, s.ConnContext, s.TLSConfig = n.guard.Protect(s.Handler), access.ConnContext, n.credential.ServerTLS()
+	s.Handler = n.guard.Protect(s.Handler)
+	s.TLSConfig = n.credential.ServerTLS()
 	s.ErrorLog = slog.NewLogLogger(n.log.Handler(), slog.LevelWarn) // failed handshakes
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/console"
 	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/insight"
+	"github.com/tidemark/tidemark/internal/panics"
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
@@ -37,6 +39,9 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 		connect.WithCompressMinBytes(maxRequest), // replies are mostly checksums
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(door.intercept)),
+		connect.WithRecover(func(_ context.Context, call connect.Spec, _ http.Header, value any) error {
+			return api.Errorf(api.Unavailable, "%v", panics.Error(call.Procedure, value))
+		}),
 	)
 	mount := func(prefix string, service http.Handler) { mux.Handle(prefix, screen(service)) }
 	trunks := trunk.NewHandler(services, door.admit)

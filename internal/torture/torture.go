@@ -257,7 +257,7 @@ func (r *run) stop() (err error) {
 	for _, p := range r.cluster.Processes() {
 		log, unread := os.ReadFile(p.Log)
 		err = errors.Join(err, unread)
-		for _, sign := range []string{"WARNING: DATA RACE", "panic serving"} {
+		for _, sign := range []string{"WARNING: DATA RACE", "panic serving", "recovered from a panic"} {
 			if _, rest, found := bytes.Cut(log, []byte(sign)); found {
 				r.record.Add(history.Event{Op: history.Exit, Start: r.record.Now(), Name: p.Name, Result: history.Failed,
 					Detail: fmt.Sprintf("%s has %s%.2000s", p.Log, sign, rest)})

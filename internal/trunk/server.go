@@ -3,18 +3,19 @@ package trunk
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
+	"net"
 	"net/http"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/limit"
+	"github.com/tidemark/tidemark/internal/panics"
 )
 
 // Services are what a node answers calls with.
@@ -31,24 +32,31 @@ type Wrapper func(ctx context.Context, procedure string, header http.Header, cal
 // its BaseContext does.
 type Handler struct {
 	wrap    Wrapper
+	allow   Allow
 	check   Check
 	methods [methods]method
 }
 
+// An Allow may refuse a call before its request is read.
+type Allow func(procedure string) error
+
 // A Check may refuse a call, once its request is decoded.
 type Check func(ctx context.Context, procedure string, request any) error
 
-// Checking returns a handler like h, whose calls must pass check.
-func (h *Handler) Checking(check Check) *Handler { return &Handler{h.wrap, check, h.methods} }
+// Checking returns a handler like h, whose calls must pass allow and check.
+func (h *Handler) Checking(allow Allow, check Check) *Handler {
+	return &Handler{wrap: h.wrap, allow: allow, check: check, methods: h.methods}
+}
 
 type method struct {
 	procedure string
+	input     protoreflect.MessageDescriptor
 	call      func(ctx context.Context, request []byte, check Check) (proto.Message, error)
 }
 
 // NewHandler returns a handler to mount at Path.
 func NewHandler(s Services, wrap Wrapper) *Handler {
-	return &Handler{wrap, nil, [methods]method{
+	return &Handler{wrap: wrap, methods: [methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
@@ -65,7 +73,8 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 }
 
 func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
-	return method{procedure, func(ctx context.Context, request []byte, check Check) (proto.Message, error) {
+	input := any(new(Req)).(proto.Message).ProtoReflect().Descriptor()
+	return method{procedure, input, func(ctx context.Context, request []byte, check Check) (proto.Message, error) {
 		req := new(Req)
 		if err := proto.Unmarshal(request, any(req).(proto.Message)); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "request: %v", err)
@@ -83,6 +92,20 @@ func serve[Req any, Reply proto.Message](procedure string, call func(context.Con
 // saves growing a new stack, and ending it frees what a burst has left behind.
 const workerLife = 5 * time.Second
 
+// stallTimeout is how long a client may take to send the rest of a frame, or to
+// read one write's worth of replies. A trunk that is merely idle stays open.
+const stallTimeout = 20 * time.Second
+
+// A timedConn fails a write that stalls.
+type timedConn struct{ net.Conn }
+
+func (c timedConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
+
 func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if req.Header.Get("Upgrade") != protocol {
 		http.Error(w, "this node speaks "+protocol, http.StatusUpgradeRequired)
@@ -93,8 +116,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "a trunk needs HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	s := h.newSession(newLine(conn, buffered), req.Header)
-	if _, err := conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
+	s := h.newSession(newLine(timedConn{conn}, buffered), req.Header)
+	s.account = limit.AccountOf(req.Context())
+	if _, err := s.conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
 		s.end(err)
 	}
 	s.serve(req.Context())
@@ -113,7 +137,8 @@ type session struct {
 
 type job struct {
 	frame
-	ctx context.Context
+	ctx      context.Context
+	reserved int // in the caller's account
 }
 
 func (h *Handler) newSession(l *line, header http.Header) *session {
@@ -124,11 +149,7 @@ func (h *Handler) newSession(l *line, header http.Header) *session {
 func (s *session) serve(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
 	for {
-		f, err := s.read()
-		if err == nil {
-			err = s.dispatch(f)
-		}
-		if err != nil {
+		if err := s.receive(); err != nil {
 			s.end(err)
 			break
 		}
@@ -140,24 +161,78 @@ func (s *session) serve(ctx context.Context) {
 	}
 }
 
-func (s *session) dispatch(f frame) error {
+// receive deals with one frame. It returns an error only if the line must end.
+func (s *session) receive() error {
+	f, size, err := s.readHeader()
+	if err != nil {
+		return err
+	}
+	if size > s.reader.Buffered() {
+		stalled := time.AfterFunc(stallTimeout, func() { s.end(errStalled) })
+		defer stalled.Stop()
+	}
+	switch {
+	case f.kind >= methods:
+		return errors.ErrUnsupported
+	case f.kind == ping:
+		err = s.send(f.call, succeeded, nil, nil)
+	case f.kind == abandon:
+		s.abandon(f.call)
+	default:
+		return s.receiveCall(f, size)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = s.reader.Discard(size)
+	return err
+}
+
+func (s *session) abandon(call uint32) {
 	s.calls.Lock()
 	defer s.calls.Unlock()
-	cancel, running := s.running[f.call]
-	switch {
-	case f.kind == ping:
-		return s.send(f.call, succeeded, nil, nil)
-	case f.kind == abandon:
-		if running {
-			cancel()
+	if cancel, running := s.running[call]; running {
+		cancel()
+	}
+}
+
+// receiveCall skips the request of a call that is refused, so that it costs no memory.
+func (s *session) receiveCall(f frame, size int) error {
+	reserved, refusal := s.admit(s.methods[f.kind].procedure, size)
+	if refusal != nil {
+		s.reply(f.call, "", nil, refusal)
+		_, err := s.reader.Discard(size)
+		return err
+	}
+	var err error
+	f.payload, err = s.readPayload(size)
+	if err == nil {
+		err = s.dispatch(job{frame: f, reserved: reserved})
+	}
+	if err != nil {
+		s.account.Release(reserved)
+	}
+	return err
+}
+
+func (s *session) admit(procedure string, size int) (reserved int, err error) {
+	if s.allow != nil {
+		if err := s.allow(procedure); err != nil {
+			return 0, err
 		}
-		return nil
-	case f.kind >= methods || running:
+	}
+	cost := limit.CallCost(procedure) + size
+	return cost, s.account.Reserve(cost)
+}
+
+func (s *session) dispatch(j job) error {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	if _, running := s.running[j.call]; running {
 		return errors.ErrUnsupported
 	}
 	// The calls have no parent context, whose lock they would all contend for.
-	j := job{frame: f}
-	j.ctx, s.running[f.call] = context.WithCancel(context.Background())
+	j.ctx, s.running[j.call] = context.WithCancel(context.Background())
 	select {
 	case s.idle <- j:
 	default:
@@ -179,33 +254,44 @@ func (s *session) work(j job) {
 	}
 }
 
-// run survives a panic, as net/http does: a request that meets a bug would be
-// retried on every node in turn.
 func (s *session) run(j job) (reply proto.Message, leader string, err error) {
 	m := s.methods[j.kind]
-	defer func() {
-		if bug := recover(); bug != nil {
-			slog.Error("panic serving a call", "procedure", m.procedure, "panic", bug, "stack", string(debug.Stack()))
-			err = fmt.Errorf("%s met a bug; see the node's log", m.procedure)
-		}
-		j.done()
-		s.calls.Lock()
-		defer s.calls.Unlock()
-		s.running[j.call]()
-		delete(s.running, j.call)
-	}()
+	defer s.finish(j)
+	defer panics.Recover(m.procedure, &err)
+	request := *j.payload
+	cost, err := limit.DecodingCost(m.procedure, len(request), limit.ProtoValues(request, m.input))
+	if err != nil {
+		return nil, "", err
+	}
+	if err := s.account.Reserve(cost); err != nil {
+		return nil, "", err
+	}
+	defer s.account.Release(cost)
 	leader, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
-		reply, err = m.call(ctx, *j.payload, s.check)
+		reply, err = m.call(ctx, request, s.check)
 		return err
 	})
 	return reply, leader, err
 }
 
+func (s *session) finish(j job) {
+	j.done()
+	s.account.Release(j.reserved)
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	s.running[j.call]()
+	delete(s.running, j.call)
+}
+
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
+	s.reply(j.call, leader, reply, err)
+}
+
+func (s *session) reply(call uint32, leader string, reply proto.Message, err error) {
 	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(leader))), leader...)
 	if err == nil {
-		if err = s.send(j.call, succeeded, prefix, reply); err == nil {
+		if err = s.send(call, succeeded, prefix, reply); err == nil {
 			return
 		}
 	}
@@ -219,7 +305,7 @@ func (s *session) answer(j job) {
 	if len(message) > maxMessage {
 		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
 	}
-	if err := s.send(j.call, kind, append(prefix, message...), nil); err != nil {
+	if err := s.send(call, kind, append(prefix, message...), nil); err != nil {
 		s.end(err)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/internal/limit"
 )
 
 // Path is where a node accepts trunks.
@@ -66,6 +68,7 @@ var (
 	be = binary.BigEndian
 
 	errTooLarge = errors.New("the message is too large for a trunk")
+	errStalled  = errors.New("the other end of the trunk has stopped in the middle of a frame")
 	errClogged  = errors.New("the other end of the trunk does not read")
 )
 
@@ -75,6 +78,9 @@ type line struct {
 	reader *bufio.Reader
 	ready  chan struct{}
 	ended  chan struct{}
+
+	// account is charged for frames until they are written. It is nil at the client's end.
+	account *limit.Account
 
 	mu     sync.Mutex
 	unsent []byte
@@ -87,7 +93,11 @@ func newLine(conn io.ReadWriteCloser, reader io.Reader) *line {
 	return l
 }
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// Frames are made in buffers from scratch, and read into buffers from payloads.
+var (
+	scratch  = sync.Pool{New: func() any { return new([]byte) }}
+	payloads = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 // send queues a frame whose payload is prefix and then m, which may be nil.
 // It fails only if the frame cannot be made.
@@ -110,6 +120,9 @@ func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) erro
 	first, clogged := len(l.unsent) == 0, len(l.unsent) > maxUnsent
 	if l.err == nil {
 		l.unsent = append(l.unsent, frame...)
+		affordable := l.account.Charge(len(frame))
+		// Only a line that has a backlog of its own can be to blame.
+		clogged = clogged || !affordable && len(l.unsent) > bufferSize
 	}
 	l.mu.Unlock()
 	if clogged {
@@ -138,41 +151,66 @@ func (l *line) write() {
 		l.mu.Lock()
 		batch, l.unsent = l.unsent, batch[:0]
 		l.mu.Unlock()
-		if _, err := l.conn.Write(batch); err != nil {
+		_, err := l.conn.Write(batch)
+		l.account.Release(len(batch))
+		if err != nil {
 			l.end(err)
 		}
 	}
 }
 
-// A frame's payload is borrowed from scratch, until done.
+// A frame's payload is borrowed from payloads, until done.
 type frame struct {
 	call    uint32
 	kind    byte
 	payload *[]byte
 }
 
-func (f frame) done() { scratch.Put(f.payload) }
+// done leaves a large buffer to the garbage collector. In the pool it would be
+// lent to a small request, and take memory that no account knows of.
+func (f frame) done() {
+	const largest = 16 << 10
+	if cap(*f.payload) <= largest {
+		payloads.Put(f.payload)
+	}
+}
 
 func (l *line) read() (frame, error) {
-	header, err := l.reader.Peek(headerSize)
+	f, size, err := l.readHeader()
 	if err != nil {
 		return frame{}, err
 	}
-	size, f := int(be.Uint32(header)), frame{call: be.Uint32(header[4:]), kind: header[8]}
+	f.payload, err = l.readPayload(size)
+	return f, err
+}
+
+// readHeader returns a frame with no payload yet, and the size of that.
+func (l *line) readHeader() (frame, int, error) {
+	header, err := l.reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, 0, err
+	}
+	f := frame{call: be.Uint32(header[4:]), kind: header[8]}
+	size := int(be.Uint32(header))
 	if size > maxPayload {
-		return frame{}, errTooLarge
+		return frame{}, 0, errTooLarge
 	}
 	_, _ = l.reader.Discard(headerSize) // it has just been peeked at
-	f.payload = scratch.Get().(*[]byte)
-	*f.payload = slices.Grow((*f.payload)[:0], size)[:size]
-	_, err = io.ReadFull(l.reader, *f.payload)
-	return f, err
+	return f, size, nil
+}
+
+func (l *line) readPayload(size int) (*[]byte, error) {
+	payload := payloads.Get().(*[]byte)
+	*payload = slices.Grow((*payload)[:0], size)[:size]
+	_, err := io.ReadFull(l.reader, *payload)
+	return payload, err
 }
 
 func (l *line) end(err error) {
 	l.mu.Lock()
 	first := l.err == nil
 	if first {
+		l.account.Release(len(l.unsent))
 		l.err, l.unsent = err, nil
 	}
 	l.mu.Unlock()

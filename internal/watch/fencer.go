@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -28,8 +29,10 @@ type Fencer struct {
 	Agent  Agent
 	Fence  func(context.Context, *api.FenceHostRequest) (*api.FenceHostResponse, error)
 
-	turns map[uint32]int // the round of each suspect's last turn
-	round int
+	// These have the round of each suspect's and each machine's last turn.
+	turns        map[uint32]int
+	machineTurns map[string]int
+	round        int
 }
 
 // Run returns when ctx has ended.
@@ -48,32 +51,25 @@ func (f *Fencer) Run(ctx context.Context) {
 func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 	view := f.Watch.arbiter.Committed()
 	due := slices.DeleteFunc(view.AllWatched(), func(h catalog.Watched) bool { return h.SuspectSince == 0 || !f.due(h.Number) })
+	machines := f.Watch.machinesOf(view, due)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	// Hosts for which the agent keeps failing must not use up every round.
-	turns := map[uint32]int{}
-	for _, h := range due {
-		turns[h.Number] = f.turns[h.Number]
-	}
-	f.turns, f.round = turns, f.round+1
-	slices.SortStableFunc(due, func(a, b catalog.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
+	f.round++
 
 	var agents sync.WaitGroup
 	defer agents.Wait()
-	for _, suspect := range due {
+	for _, suspect := range f.queue(due, machines) {
+		f.turns[suspect.Number] = f.round
+		f.machineTurns[machines[suspect.Number]] = f.round
 		// The commit also proves that this node still leads.
 		h, err := arbiter.Decide(ctx, f.Watch.arbiter, arbiter.Background, func(tx *catalog.Tx) (*catalog.Holder, error) {
-			if h, ok := tx.Fenceable(suspect.Number); ok {
-				return &h, nil
-			}
-			return nil, nil
+			return fenceable(tx, suspect.Number), nil
 		})
 		if err != nil {
 			return ran, err
 		}
 		if h != nil && f.due(suspect.Number) {
-			turns[suspect.Number] = f.round
 			agents.Go(func() { f.fence(ctx, *h) })
 			if ran++; ran == f.Config.AtOnce {
 				break
@@ -81,6 +77,54 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 		}
 	}
 	return ran, nil
+}
+
+// queue orders a round's suspects. Every machine has one considered before any has
+// a second, and those that have waited longest go first. So neither hosts for
+// which the agent keeps failing, nor one that invents suspects, use up the rounds.
+func (f *Fencer) queue(due []catalog.Watched, machines map[uint32]string) []catalog.Watched {
+	turns := map[uint32]int{}
+	machineTurns := map[string]int{}
+	for _, h := range due { // the rest are forgotten
+		turns[h.Number] = f.turns[h.Number]
+		machineTurns[machines[h.Number]] = f.machineTurns[machines[h.Number]]
+	}
+	f.turns = turns
+	f.machineTurns = machineTurns
+
+	slices.SortStableFunc(due, func(a, b catalog.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
+	place := map[uint32]int{} // among the suspects of its own machine
+	queued := map[string]int{}
+	for _, h := range due {
+		place[h.Number] = queued[machines[h.Number]]
+		queued[machines[h.Number]]++
+	}
+	due = slices.DeleteFunc(due, func(h catalog.Watched) bool { return place[h.Number] >= f.Config.AtOnce })
+	slices.SortStableFunc(due, func(a, b catalog.Watched) int {
+		return cmp.Or(
+			cmp.Compare(place[a.Number], place[b.Number]),
+			cmp.Compare(machineTurns[machines[a.Number]], machineTurns[machines[b.Number]]),
+		)
+	})
+	return due
+}
+
+// plainName matches what is safe in a path, in a URL and on a command line:
+// words that start with a letter or a digit, with single slashes between them.
+var plainName = regexp.MustCompile(`^[[:alnum:]][\w.:-]*(/[[:alnum:]][\w.:-]*)*$`)
+
+// fenceable returns the holder if the agent may be run for it. A host chooses the
+// end of its name, and one like "a/../b" could make an agent power off another.
+func fenceable(tx *catalog.Tx, holder uint32) *catalog.Holder {
+	h, ok := tx.Fenceable(holder)
+	if !ok {
+		return nil
+	}
+	if !plainName.MatchString(h.Host) || !plainName.MatchString(h.BootID) {
+		tx.NotFenced(holder, "the agent was not run, because it could misread the host's name or boot ID; fence the holder by hand")
+		return nil
+	}
+	return &h
 }
 
 func (f *Fencer) due(holder uint32) bool { return f.Watch.silence(holder) > f.Config.After }

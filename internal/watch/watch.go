@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +43,8 @@ type Watch struct {
 	heard  map[uint32]time.Duration
 	looked time.Duration // when the last look proved that this node leads
 	deaf   time.Duration // the last time that it may not have been hearing
+
+	machines map[uint32]string // of the holders that were watched at the last look; replaced, never changed
 }
 
 // New returns a Watch that has heard nobody, and blames nobody for that.
@@ -114,10 +117,11 @@ func (w *Watch) look(ctx context.Context) (time.Duration, error) {
 	}
 	view := w.arbiter.Committed()
 	all := view.AllWatched()
+	machines := w.machinesOf(view, all)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	trusted := w.review(all)
+	trusted := w.review(all, machines)
 	silent := func(holder uint32) bool { return w.silence(holder) > beats*w.interval }
 	for some := range slices.Chunk(slices.DeleteFunc(trusted, func(h uint32) bool { return !silent(h) }), batch) {
 		if err := w.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
@@ -134,9 +138,31 @@ func (w *Watch) look(ctx context.Context) (time.Duration, error) {
 	return w.interval, nil
 }
 
+// machinesOf returns each holder's machine, which is its host's name up to the
+// first slash. One credential can register any number of holders, but they all
+// have the same machine. So whatever must be fair counts machines.
+func (w *Watch) machinesOf(view catalog.Committed, all []catalog.Watched) map[uint32]string {
+	w.mu.Lock()
+	known := w.machines
+	w.mu.Unlock()
+	machines := make(map[uint32]string, len(all))
+	var unknown []uint32
+	for _, h := range all {
+		if machine, found := known[h.Number]; found {
+			machines[h.Number] = machine
+		} else {
+			unknown = append(unknown, h.Number)
+		}
+	}
+	for _, h := range view.HoldersByNumber(unknown) {
+		machines[h.ID.Number], _, _ = strings.Cut(h.Host, "/")
+	}
+	return machines
+}
+
 // review decides whether this node has been hearing since its last look, and
 // returns the holders that are not suspects yet.
-func (w *Watch) review(all []catalog.Watched) (trusted []uint32) {
+func (w *Watch) review(all []catalog.Watched, machines map[uint32]string) (trusted []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, late := w.clock.Monotonic(), 0
@@ -146,15 +172,26 @@ func (w *Watch) review(all []catalog.Watched) (trusted []uint32) {
 			heard[holder] = at
 		}
 	}
+	holdersOf := map[string]int{}
+	lateOf := map[string]int{}
 	for _, h := range all {
-		if heard[h.Number] = max(w.heard[h.Number], w.began); h.SuspectSince != 0 {
+		heard[h.Number] = max(w.heard[h.Number], w.began)
+		if h.SuspectSince != 0 {
 			continue
 		}
-		if trusted = append(trusted, h.Number); now-heard[h.Number] > beats/2*w.interval {
+		trusted = append(trusted, h.Number)
+		holdersOf[machines[h.Number]]++
+		if now-heard[h.Number] > beats/2*w.interval {
 			late++
+			lateOf[machines[h.Number]]++
 		}
 	}
-	outage := late > 1 && 2*late > len(trusted)
+	// Each machine has one vote, which its holders share.
+	silentVotes := 0.0
+	for machine, n := range lateOf {
+		silentVotes += float64(n) / float64(holdersOf[machine])
+	}
+	outage := late > 1 && 2*silentVotes > float64(len(holdersOf))
 	if outage {
 		w.log.Warn("most holders are silent, which is more likely our fault than theirs; nobody is suspected or fenced meanwhile", "silent", late, "of", len(trusted))
 	}
@@ -162,5 +199,6 @@ func (w *Watch) review(all []catalog.Watched) (trusted []uint32) {
 		w.deaf = now
 	}
 	w.heard, w.looked = heard, now
+	w.machines = machines
 	return trusted
 }

@@ -234,3 +234,32 @@ func TestARebootedHostIsNotPoweredOff(t *testing.T) {
 	f.same(f.round(), "")
 	f.want("suww")
 }
+
+// invent registers holders that send one heartbeat, and no more.
+func (f *fleet) invent(format string, n int) {
+	for i := range n {
+		reply, err := f.shard.RegisterHost(f.Context(), &api.RegisterHostRequest{Host: fmt.Sprintf(format, i), BootId: "boot"})
+		f.check(err)
+		_, err = f.watch.Heartbeat(f.Context(), &api.HeartbeatRequest{Holder: reply.Holder})
+		f.check(err)
+	}
+}
+
+func TestInventedSuspectsDoNotKeepTheAgentFromADeadHost(t *testing.T) {
+	f := newFleet(t, 5)
+	f.invent("evil/%02d", 20) // most holders are silent now, but not most machines
+	f.invent("z%d", 1)
+	f.pass(6*time.Minute, 0)
+	f.same(f.round(), "evil/00 evil/01 evil/02 z0")
+}
+
+func TestTheAgentIsGivenOnlyPlainNames(t *testing.T) {
+	f := newFleet(t, 9)
+	for _, name := range []string{"a/../h%d", "b/$(off h%d)", "c/ h%d", "d//h%d", "-h%d", "e/x\nh%d", "f/agent-%d"} {
+		f.invent(name, 1)
+	}
+	f.pass(6*time.Minute, 0)
+	f.same(f.round(), "f/agent-0")
+	explained := slices.DeleteFunc(f.list(), func(h *api.Holder) bool { return !strings.Contains(h.NotFencedBecause, "by hand") })
+	f.same(len(explained), 6)
+}

@@ -114,7 +114,7 @@ func checkHealth(t testing.TB, p *local.Process) {
 	if err != nil {
 		t.Error(err)
 	}
-	for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+	for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "recovered from a panic"} {
 		if _, report, found := bytes.Cut(log, []byte(sign)); found {
 			t.Errorf("%s: %s%s", p.Name, sign, report[:min(len(report), 8000)])
 		}

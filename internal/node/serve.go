@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/limit"
+	"github.com/tidemark/tidemark/internal/panics"
+	"github.com/tidemark/tidemark/internal/server"
+)
+
+const (
+	// A caller has headerTimeout for its handshake and for each request's headers,
+	// and requestTimeout for the whole request.
+	headerTimeout  = 10 * time.Second
+	requestTimeout = 20 * time.Second
+	// replyTimeout covers the call, and the time that the caller takes to read the reply.
+	replyTimeout = time.Minute
+	// idleTimeout is longer than the SDK's, so that the client hangs up first.
+	idleTimeout = 2 * time.Minute
+
+	sweepEvery = 2 * time.Second
+	// reportFor is how long something that happened once stays among the node's problems.
+	reportFor = 5 * time.Minute
+)
+
+func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s := &http.Server{
+		Handler: allowLongCalls(handler), Protocols: &protocols,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: replyTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			// Enough that a shard's failover does not clog a busy connection. With more,
+			// net/http slows down, and clients open no other (journal/stock-clients.md).
+			MaxConcurrentStreams: server.MaxStreams,
+			// These bound what a connection buffers before any handler has counted it.
+			MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10,
+			WriteByteTimeout: requestTimeout,
+		},
+		// Close does not reach upgraded connections.
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return access.ConnContext(limit.ConnContext(ctx, c), c)
+		},
+	}
+	defer context.AfterFunc(ctx, func() { s.Close() })()
+	limited := limit.NewListener(listener)
+	go n.watchCallers(ctx, limited)
+	if err := n.secure(ctx, s)(limited); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// allowLongCalls lifts replyTimeout from the operator's calls, some of which read a whole shard.
+func allowLongCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if strings.HasPrefix(req.URL.Path, "/"+api.AdminServiceName+"/") || strings.HasPrefix(req.URL.Path, "/cluster/") {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // the client has gone
+		}
+		next.ServeHTTP(w, req)
+	})
+}
+
+// watchCallers hangs up on strangers, and reports what callers have lately run into.
+func (n *node) watchCallers(ctx context.Context, listener *limit.Listener) {
+	for clock.Sleep(ctx, sweepEvery) {
+		listener.Sweep(time.Now())
+		if closed := listener.LastClosed(); closed != nil {
+			n.reportRecent(closed.When, health.Problem{
+				Kind:   "too_many_connections",
+				What:   "the node has too many connections, and has closed some of " + closed.Caller.Name + ", who had most",
+				Advice: "stop or revoke that caller if it misbehaves; otherwise raise the node's limit of open files, or add nodes",
+			})
+		}
+		if refused := listener.LastRefused(); refused != nil {
+			n.reportRecent(refused.When, health.Problem{
+				Kind:   "too_many_bytes",
+				What:   "calls in progress take too much memory, and the node has refused some of " + refused.Caller.Name,
+				Advice: "stop or revoke that caller if it misbehaves; otherwise look for a slow shard or store, behind which calls pile up",
+			})
+		}
+		if bug := panics.Last(); bug != nil {
+			n.reportRecent(bug.When, health.Problem{
+				Kind:   "panic",
+				What:   bug.In + " met a bug, and failed",
+				Advice: `report the bug, with the stack that follows "recovered from a panic" in the node's log`,
+			})
+		}
+	}
+}
+
+// reportRecent keeps a problem in the registry for a while after it last happened.
+func (n *node) reportRecent(when time.Time, p health.Problem) {
+	if time.Since(when) < reportFor {
+		n.health.Set(p.Kind, p)
+	} else {
+		n.health.Clear(p.Kind)
+	}
+}
