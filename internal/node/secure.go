@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -33,7 +32,6 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 	}
 	s.Handler = n.guard.Protect(s.Handler)
 	s.TLSConfig = n.credential.ServerTLS()
-	s.ErrorLog = slog.NewLogLogger(n.log.Handler(), slog.LevelWarn) // failed handshakes
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)
 		return s.ServeTLS(listener, "", "")

@@ -3,10 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
@@ -41,6 +45,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		Handler: allowLongCalls(handler), Protocols: &protocols,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: replyTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       log.New(&serverLog{log: n.log, limiter: rate.NewLimiter(1, 20)}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			// Enough that a shard's failover does not clog a busy connection. With more,
 			// net/http slows down, and clients open no other (journal/stock-clients.md).
@@ -62,6 +67,20 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		return err
 	}
 	return nil
+}
+
+// A serverLog takes the HTTP server's complaints. Any stranger can cause one, with
+// a bad handshake, so it drops those that come so fast that they could fill the disk.
+type serverLog struct {
+	log     *slog.Logger
+	limiter *rate.Limiter
+}
+
+func (s *serverLog) Write(line []byte) (int, error) {
+	if s.limiter.Allow() {
+		s.log.Warn(strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
 }
 
 // allowLongCalls lifts replyTimeout from the operator's calls, some of which read a whole shard.

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -137,7 +136,7 @@ func (c *meteredCall) read(r io.Reader, failure api.Reason) ([]byte, error) {
 			if err := c.reserve(more); err != nil {
 				return nil, err
 			}
-			data = slices.Grow(data, more)
+			data = append(make([]byte, 0, len(data)+more), data...)
 		}
 		n, err := r.Read(data[len(data):cap(data)])
 		data = data[:len(data)+n]
