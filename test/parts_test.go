@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/parts"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lazy"
 )
 
 func TestParts(t *testing.T) {
@@ -33,6 +36,8 @@ func TestParts(t *testing.T) {
 		{"Abandoned", abandonedUpload},
 		{"LateParts", lateParts},
 		{"RangesCrossParts", rangesCrossParts},
+		{"FullChainOfParts", fullChainOfParts},
+		{"LazyAndRead", lazyReadsCrossParts},
 		{"NodesDieUnderLoad", nodesDieUnderPushes},
 	})
 }
@@ -250,6 +255,49 @@ func rangesCrossParts(w *world) {
 	whole, err := hold.Read(w.ctx, 0)
 	w.expect(err == nil && bytes.Equal(whole, data), fmt.Sprint("other bytes in the whole layer, or ", err))
 	w.check(errors.Join(hold.Release(w.ctx), draft.Release(w.ctx)))
+}
+
+// fullChainOfParts has as many objects as a chain of layers up to 128 GiB can.
+func fullChainOfParts(w *world) {
+	const smallest = 64 << 10
+	data := noise(31*smallest + 1)
+	source, err := client.SplitAbove(w.ctx, "disk", bytes.NewReader(data), int64(len(data)), smallest)
+	w.check(err)
+	var head string
+	for range 4 {
+		draft := w.add(head, slices.Repeat([]client.Source{source}, 15)...)
+		defer func() { w.check(draft.Release(w.ctx)) }()
+		w.check(draft.Seal(w.ctx))
+		head = draft.Head()
+	}
+	hold, err := w.host.PinLayer(w.ctx, head)
+	w.check(err)
+	w.check(hold.ReadRange(w.ctx, 59, make([]byte, len(data)), 0))
+	spelt, err := w.sdk.Raw().GetHold(w.ctx, &api.GetHoldRequest{Hold: hold.ID()})
+	w.check(errors.Join(err, hold.Release(w.ctx)))
+	w.Logf("the URLs of 60 layers of 32 parts take %d bytes", proto.Size(spelt))
+	w.expect(len(spelt.Chain[59].Transfer.Parts) == 32 && proto.Size(spelt) < 1<<20, "too few URLs, or a reply above 1 MiB")
+}
+
+// lazyReadsCrossParts uses parts that are smaller than a layer's chunks.
+func lazyReadsCrossParts(w *world) {
+	data := noise(1500 << 10)
+	snapshot := w.cli(0, "push", "--part-size", "65536", "disk="+w.file(data))
+	hold := w.pin(snapshot)
+	opened, err := lazy.Open(w.ctx, hold, lazy.Options{})
+	w.check(err)
+	got := make([]byte, len(data))
+	_, err = opened.File("disk").ReadAt(got, 0)
+	opened.Close()
+	w.check(errors.Join(err, hold.Release(w.ctx)))
+	w.expect(bytes.Equal(got, data), "other bytes in the lazy file")
+
+	l := hold.Chain()[0]
+	path := filepath.Join(w.TempDir(), "layer")
+	w.cli(0, "read", l.Id, path)
+	info, err := os.Stat(path)
+	w.check(err)
+	w.expect(l.Spec.PartSize == 64<<10 && info.Size() == l.Spec.Size, fmt.Sprint(info.Size(), " bytes of the layer ", l.Spec))
 }
 
 // nodesDieUnderPushes has hosts push, restore and delete their parents, while

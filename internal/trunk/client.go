@@ -97,6 +97,9 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	select {
 	case f := <-answer:
 		defer f.done()
+		if f.kind == replyTooLarge { // such as the URLs of a chain of very large layers
+			return plain(ctx, req)
+		}
 		reply := new(Reply)
 		if err := decodeReply(ctx, f, any(reply).(proto.Message)); err != nil {
 			return nil, err

@@ -302,6 +302,9 @@ func (s *session) reply(call uint32, leader string, reply proto.Message, err err
 			kind = failedElsewhere
 		}
 	}
+	if errors.Is(err, errTooLarge) {
+		kind = replyTooLarge
+	}
 	if len(message) > maxMessage {
 		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
 	}

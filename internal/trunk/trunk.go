@@ -54,6 +54,7 @@ const (
 	succeeded byte = iota
 	failed
 	failedElsewhere // the node does not lead the shard
+	replyTooLarge   // the caller repeats the call over plain HTTP
 )
 
 const (

@@ -211,7 +211,6 @@ func TestOneBadCallHarmsNoOther(t *testing.T) {
 		want          api.Reason
 	}{
 		"a request that is too large for a trunk": {"", strings.Repeat("x", maxPayload), ""},
-		"a reply that is too large":               {"swell", strings.Repeat("x", 200), api.Unavailable},
 		"an error that is too large":              {"quote", strings.Repeat("\x01", maxPayload/2), api.InvalidArgument},
 		"a panic":                                 {"panic", "", api.Unavailable},
 	} {
@@ -226,6 +225,19 @@ func TestOneBadCallHarmsNoOther(t *testing.T) {
 				t.Errorf("the trunk did not last: %v", err)
 			}
 		})
+	}
+}
+
+func TestAReplyThatIsTooLargeComesOverHTTP(t *testing.T) {
+	n := newNode(t, nil)
+	client := n.connected(t)
+	reply, err := client.Pin(t.Context(), &api.PinRequest{Holder: "swell", Token: strings.Repeat("x", 200)})
+	if err != nil || len(reply.Hold.Token) <= maxPayload {
+		t.Errorf("got %d bytes (%v)", len(reply.GetHold().GetToken()), err)
+	}
+	before := n.onTrunk.Load()
+	if err := ask(t.Context(), client, "", "next"); err != nil || n.onTrunk.Load() != before+1 || n.dials.Load() != 1 {
+		t.Errorf("the trunk did not last: %v", err)
 	}
 }
 
