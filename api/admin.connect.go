@@ -66,6 +66,10 @@ const (
 	AdminServiceBackUpShardProcedure = "/tidemark.v1.AdminService/BackUpShard"
 	// AdminServiceSettleProcedure is the fully-qualified name of the AdminService's Settle RPC.
 	AdminServiceSettleProcedure = "/tidemark.v1.AdminService/Settle"
+	// AdminServiceTakeOverProcedure is the fully-qualified name of the AdminService's TakeOver RPC.
+	AdminServiceTakeOverProcedure = "/tidemark.v1.AdminService/TakeOver"
+	// AdminServiceAcceptLossProcedure is the fully-qualified name of the AdminService's AcceptLoss RPC.
+	AdminServiceAcceptLossProcedure = "/tidemark.v1.AdminService/AcceptLoss"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
 	AdminServiceLoadFillerProcedure = "/tidemark.v1.AdminService/LoadFiller"
 )
@@ -84,6 +88,8 @@ type AdminServiceClient interface {
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
+	TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error)
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -170,6 +176,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Settle")),
 			connect.WithClientOptions(opts...),
 		),
+		takeOver: connect.NewClient[TakeOverRequest, TakeOverResponse](
+			httpClient,
+			baseURL+AdminServiceTakeOverProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("TakeOver")),
+			connect.WithClientOptions(opts...),
+		),
+		acceptLoss: connect.NewClient[AcceptLossRequest, AcceptLossResponse](
+			httpClient,
+			baseURL+AdminServiceAcceptLossProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
+			connect.WithClientOptions(opts...),
+		),
 		loadFiller: connect.NewClient[LoadFillerRequest, LoadFillerResponse](
 			httpClient,
 			baseURL+AdminServiceLoadFillerProcedure,
@@ -193,6 +211,8 @@ type adminServiceClient struct {
 	setNodeDuty     *connect.Client[SetNodeDutyRequest, SetNodeDutyResponse]
 	backUpShard     *connect.Client[BackUpShardRequest, BackUpShardResponse]
 	settle          *connect.Client[SettleRequest, SettleResponse]
+	takeOver        *connect.Client[TakeOverRequest, TakeOverResponse]
+	acceptLoss      *connect.Client[AcceptLossRequest, AcceptLossResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
 }
 
@@ -304,6 +324,24 @@ func (c *adminServiceClient) Settle(ctx context.Context, req *SettleRequest) (*S
 	return nil, err
 }
 
+// TakeOver calls tidemark.v1.AdminService.TakeOver.
+func (c *adminServiceClient) TakeOver(ctx context.Context, req *TakeOverRequest) (*TakeOverResponse, error) {
+	response, err := c.takeOver.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AcceptLoss calls tidemark.v1.AdminService.AcceptLoss.
+func (c *adminServiceClient) AcceptLoss(ctx context.Context, req *AcceptLossRequest) (*AcceptLossResponse, error) {
+	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LoadFiller calls tidemark.v1.AdminService.LoadFiller.
 func (c *adminServiceClient) LoadFiller(ctx context.Context, req *LoadFillerRequest) (*LoadFillerResponse, error) {
 	response, err := c.loadFiller.CallUnary(ctx, connect.NewRequest(req))
@@ -327,6 +365,8 @@ type AdminServiceHandler interface {
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
+	TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error)
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
 
@@ -409,6 +449,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Settle")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceTakeOverHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceTakeOverProcedure,
+		svc.TakeOver,
+		connect.WithSchema(adminServiceMethods.ByName("TakeOver")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceAcceptLossHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceAcceptLossProcedure,
+		svc.AcceptLoss,
+		connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceLoadFillerHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceLoadFillerProcedure,
 		svc.LoadFiller,
@@ -441,6 +493,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceBackUpShardHandler.ServeHTTP(w, r)
 		case AdminServiceSettleProcedure:
 			adminServiceSettleHandler.ServeHTTP(w, r)
+		case AdminServiceTakeOverProcedure:
+			adminServiceTakeOverHandler.ServeHTTP(w, r)
+		case AdminServiceAcceptLossProcedure:
+			adminServiceAcceptLossHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
 			adminServiceLoadFillerHandler.ServeHTTP(w, r)
 		default:
@@ -498,6 +554,14 @@ func (UnimplementedAdminServiceHandler) BackUpShard(context.Context, *BackUpShar
 
 func (UnimplementedAdminServiceHandler) Settle(context.Context, *SettleRequest) (*SettleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.Settle is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.TakeOver is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.AcceptLoss is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error) {

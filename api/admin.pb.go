@@ -23,6 +23,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OwnershipState int32
+
+const (
+	OwnershipState_OWNERSHIP_STATE_UNSPECIFIED OwnershipState = 0
+	OwnershipState_OWNERSHIP_STATE_UNCHECKED   OwnershipState = 1 // it has started cold, and grants nothing until it has read its records
+	OwnershipState_OWNERSHIP_STATE_WAITING     OwnershipState = 2 // it grants, and leaves time for a running original before it deletes
+	OwnershipState_OWNERSHIP_STATE_OWNER       OwnershipState = 3
+	OwnershipState_OWNERSHIP_STATE_MISSING     OwnershipState = 4 // a bucket says that it has no record; nothing is deleted
+	OwnershipState_OWNERSHIP_STATE_FOREIGN     OwnershipState = 5 // a record is of another history; nothing is granted or deleted
+)
+
+// Enum value maps for OwnershipState.
+var (
+	OwnershipState_name = map[int32]string{
+		0: "OWNERSHIP_STATE_UNSPECIFIED",
+		1: "OWNERSHIP_STATE_UNCHECKED",
+		2: "OWNERSHIP_STATE_WAITING",
+		3: "OWNERSHIP_STATE_OWNER",
+		4: "OWNERSHIP_STATE_MISSING",
+		5: "OWNERSHIP_STATE_FOREIGN",
+	}
+	OwnershipState_value = map[string]int32{
+		"OWNERSHIP_STATE_UNSPECIFIED": 0,
+		"OWNERSHIP_STATE_UNCHECKED":   1,
+		"OWNERSHIP_STATE_WAITING":     2,
+		"OWNERSHIP_STATE_OWNER":       3,
+		"OWNERSHIP_STATE_MISSING":     4,
+		"OWNERSHIP_STATE_FOREIGN":     5,
+	}
+)
+
+func (x OwnershipState) Enum() *OwnershipState {
+	p := new(OwnershipState)
+	*p = x
+	return p
+}
+
+func (x OwnershipState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OwnershipState) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (OwnershipState) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x OwnershipState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OwnershipState.Descriptor instead.
+func (OwnershipState) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type Duty int32
 
 const (
@@ -59,11 +117,11 @@ func (x Duty) String() string {
 }
 
 func (Duty) Descriptor() protoreflect.EnumDescriptor {
-	return file_admin_proto_enumTypes[0].Descriptor()
+	return file_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (Duty) Type() protoreflect.EnumType {
-	return &file_admin_proto_enumTypes[0]
+	return &file_admin_proto_enumTypes[1]
 }
 
 func (x Duty) Number() protoreflect.EnumNumber {
@@ -72,7 +130,7 @@ func (x Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Duty.Descriptor instead.
 func (Duty) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{0}
+	return file_admin_proto_rawDescGZIP(), []int{1}
 }
 
 // Stops condemning and deleting until ResumeCollector, across failovers. A batch of DELETEs
@@ -318,6 +376,8 @@ type GetCollectorResponse struct {
 	BackupEveryMs     int64                  `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`       // only on shard 0, and if it has a schedule
 	BackupUnixMs      int64                  `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`          // when the newest complete backup began, as that schedule last saw
 	Problems          []*Problem             `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                         // of the shard
+	Ownership         *Ownership             `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Losses            *Losses                `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -485,6 +545,362 @@ func (x *GetCollectorResponse) GetProblems() []*Problem {
 	return nil
 }
 
+func (x *GetCollectorResponse) GetOwnership() *Ownership {
+	if x != nil {
+		return x.Ownership
+	}
+	return nil
+}
+
+func (x *GetCollectorResponse) GetLosses() *Losses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Whether this history of a shard owns the bucket.
+type Ownership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         OwnershipState         `protobuf:"varint,1,opt,name=state,proto3,enum=tidemark.v1.OwnershipState" json:"state,omitempty"`
+	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
+	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
+	Problem       *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	Confirmed     bool                   `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // it has written its record, or found it unchanged after the wait
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ownership) Reset() {
+	*x = Ownership{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ownership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ownership) ProtoMessage() {}
+
+func (x *Ownership) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
+func (*Ownership) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ownership) GetState() OwnershipState {
+	if x != nil {
+		return x.State
+	}
+	return OwnershipState_OWNERSHIP_STATE_UNSPECIFIED
+}
+
+func (x *Ownership) GetRecords() []string {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Ownership) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Ownership) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+func (x *Ownership) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+// Lets a shard replace records that are foreign or missing. It then recovers, as after a forced
+// start. It changes nothing on a shard that needs no takeover.
+type TakeOverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // exactly as the shard last showed them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOverRequest) Reset() {
+	*x = TakeOverRequest{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOverRequest) ProtoMessage() {}
+
+func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
+func (*TakeOverRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TakeOverRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TakeOverRequest) GetRecords() []string {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type TakeOverResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeOverResponse) Reset() {
+	*x = TakeOverResponse{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeOverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeOverResponse) ProtoMessage() {}
+
+func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
+func (*TakeOverResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+// Where a shard and the bucket disagree. Nothing is done about it until AcceptLoss.
+type Losses struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MissingLayers      int64                  `protobuf:"varint,1,opt,name=missing_layers,json=missingLayers,proto3" json:"missing_layers,omitempty"`                // sealed layers with no object, and parents that another shard has lost
+	UnaccountedObjects int64                  `protobuf:"varint,2,opt,name=unaccounted_objects,json=unaccountedObjects,proto3" json:"unaccounted_objects,omitempty"` // layers in the bucket that this catalog never issued
+	UnaccountedBytes   int64                  `protobuf:"varint,3,opt,name=unaccounted_bytes,json=unaccountedBytes,proto3" json:"unaccounted_bytes,omitempty"`
+	FoundBefore        uint64                 `protobuf:"varint,4,opt,name=found_before,json=foundBefore,proto3" json:"found_before,omitempty"` // names these findings to AcceptLoss
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Losses) GetMissingLayers() int64 {
+	if x != nil {
+		return x.MissingLayers
+	}
+	return 0
+}
+
+func (x *Losses) GetUnaccountedObjects() int64 {
+	if x != nil {
+		return x.UnaccountedObjects
+	}
+	return 0
+}
+
+func (x *Losses) GetUnaccountedBytes() int64 {
+	if x != nil {
+		return x.UnaccountedBytes
+	}
+	return 0
+}
+
+func (x *Losses) GetFoundBefore() uint64 {
+	if x != nil {
+		return x.FoundBefore
+	}
+	return 0
+}
+
+// Drops missing layers, with the snapshots, holds and names that rest on them, and deletes the
+// objects that are unaccounted for. Repeat it with `next` until that is empty.
+type AcceptLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FoundBefore   uint64                 `protobuf:"varint,2,opt,name=found_before,json=foundBefore,proto3" json:"found_before,omitempty"`
+	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AcceptLossRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AcceptLossRequest) GetFoundBefore() uint64 {
+	if x != nil {
+		return x.FoundBefore
+	}
+	return 0
+}
+
+func (x *AcceptLossRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type AcceptLossResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossResponse) Reset() {
+	*x = AcceptLossResponse{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossResponse) ProtoMessage() {}
+
+func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AcceptLossResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // Asks every node and every shard. One that is silent for two seconds gets an error of its own.
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +910,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +922,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +935,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type GetStatusResponse struct {
@@ -534,7 +950,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +962,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +975,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetRepository() string {
@@ -601,7 +1017,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +1029,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +1042,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetLeader() string {
@@ -660,7 +1076,7 @@ type DryRunMarkRequest struct {
 
 func (x *DryRunMarkRequest) Reset() {
 	*x = DryRunMarkRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +1088,7 @@ func (x *DryRunMarkRequest) String() string {
 func (*DryRunMarkRequest) ProtoMessage() {}
 
 func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +1101,7 @@ func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkRequest.ProtoReflect.Descriptor instead.
 func (*DryRunMarkRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DryRunMarkRequest) GetShard() uint32 {
@@ -707,7 +1123,7 @@ type DryRunMarkResponse struct {
 
 func (x *DryRunMarkResponse) Reset() {
 	*x = DryRunMarkResponse{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +1135,7 @@ func (x *DryRunMarkResponse) String() string {
 func (*DryRunMarkResponse) ProtoMessage() {}
 
 func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +1148,7 @@ func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkResponse.ProtoReflect.Descriptor instead.
 func (*DryRunMarkResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DryRunMarkResponse) GetScanned() int64 {
@@ -777,7 +1193,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1205,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1218,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckRequest) GetShard() uint32 {
@@ -841,14 +1257,15 @@ type CheckResponse struct {
 	Read          int64                  `protobuf:"varint,15,opt,name=read,proto3" json:"read,omitempty"`      // layers of the sample
 	Strays        int64                  `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"`   // objects of deleted layers; the reconciler removes them
 	ProblemCount  int64                  `protobuf:"varint,5,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
-	Problems      []string               `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"` // the first hundred
+	Problems      []string               `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`         // the first hundred
+	Unaccounted   int64                  `protobuf:"varint,10,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"` // layers in the bucket that this catalog never issued; they stay until AcceptLoss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1277,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1290,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckResponse) GetLayers() int64 {
@@ -925,6 +1342,13 @@ func (x *CheckResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *CheckResponse) GetUnaccounted() int64 {
+	if x != nil {
+		return x.Unaccounted
+	}
+	return 0
+}
+
 // Takes a node out of service, or puts it back. It names no shard. Repeat it until no shard is
 // left, and only then turn the node off.
 type SetNodeDutyRequest struct {
@@ -937,7 +1361,7 @@ type SetNodeDutyRequest struct {
 
 func (x *SetNodeDutyRequest) Reset() {
 	*x = SetNodeDutyRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1373,7 @@ func (x *SetNodeDutyRequest) String() string {
 func (*SetNodeDutyRequest) ProtoMessage() {}
 
 func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1386,7 @@ func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetNodeDutyRequest) GetNode() string {
@@ -988,7 +1412,7 @@ type SetNodeDutyResponse struct {
 
 func (x *SetNodeDutyResponse) Reset() {
 	*x = SetNodeDutyResponse{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1424,7 @@ func (x *SetNodeDutyResponse) String() string {
 func (*SetNodeDutyResponse) ProtoMessage() {}
 
 func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1437,7 @@ func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetNodeDutyResponse) GetShards() []uint32 {
@@ -1035,7 +1459,7 @@ type BackUpShardRequest struct {
 
 func (x *BackUpShardRequest) Reset() {
 	*x = BackUpShardRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1471,7 @@ func (x *BackUpShardRequest) String() string {
 func (*BackUpShardRequest) ProtoMessage() {}
 
 func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1484,7 @@ func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardRequest.ProtoReflect.Descriptor instead.
 func (*BackUpShardRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackUpShardRequest) GetShard() uint32 {
@@ -1087,7 +1511,7 @@ type BackUpShardResponse struct {
 
 func (x *BackUpShardResponse) Reset() {
 	*x = BackUpShardResponse{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1523,7 @@ func (x *BackUpShardResponse) String() string {
 func (*BackUpShardResponse) ProtoMessage() {}
 
 func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1536,7 @@ func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardResponse.ProtoReflect.Descriptor instead.
 func (*BackUpShardResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackUpShardResponse) GetRows() int64 {
@@ -1129,8 +1553,8 @@ func (x *BackUpShardResponse) GetBytes() int64 {
 	return 0
 }
 
-// After a restore or a forced start, makes the shards agree with each other and with the bucket, and
-// then lets them grant. It can be cut short and repeated.
+// After a restore or a forced start, the shards come to agree with each other and with the bucket by
+// themselves, and then grant. This fails with `unavailable` until they have.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1139,7 +1563,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1575,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1588,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type SettleResponse struct {
@@ -1176,7 +1600,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1612,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1625,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettleResponse) GetShards() []*Dropped {
@@ -1224,7 +1648,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1660,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1673,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Dropped) GetLayers() int64 {
@@ -1294,7 +1718,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1730,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1743,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -1362,7 +1786,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1798,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1811,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -1429,7 +1853,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1865,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1878,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -1478,7 +1902,7 @@ const file_admin_proto_rawDesc = "" +
 	"\brestored\x18\x02 \x01(\bR\brestored\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x05\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xf9\x05\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -1501,7 +1925,30 @@ const file_admin_proto_rawDesc = "" +
 	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x12&\n" +
 	"\x0fbackup_every_ms\x18\x11 \x01(\x03R\rbackupEveryMs\x12$\n" +
 	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x120\n" +
-	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\"\x12\n" +
+	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x124\n" +
+	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
+	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\"\xbe\x01\n" +
+	"\tOwnership\x121\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12.\n" +
+	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblem\x12\x1c\n" +
+	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"A\n" +
+	"\x0fTakeOverRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\tR\arecords\"\x12\n" +
+	"\x10TakeOverResponse\"\xb0\x01\n" +
+	"\x06Losses\x12%\n" +
+	"\x0emissing_layers\x18\x01 \x01(\x03R\rmissingLayers\x12/\n" +
+	"\x13unaccounted_objects\x18\x02 \x01(\x03R\x12unaccountedObjects\x12+\n" +
+	"\x11unaccounted_bytes\x18\x03 \x01(\x03R\x10unaccountedBytes\x12!\n" +
+	"\ffound_before\x18\x04 \x01(\x04R\vfoundBefore\"`\n" +
+	"\x11AcceptLossRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\ffound_before\x18\x02 \x01(\x04R\vfoundBefore\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"(\n" +
+	"\x12AcceptLossResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\"\x12\n" +
 	"\x10GetStatusRequest\"\xac\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
 	"\n" +
@@ -1527,7 +1974,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"sample_all\x18\x03 \x01(\bR\tsampleAll\x12\x1d\n" +
 	"\n" +
-	"read_whole\x18\x04 \x01(\bR\treadWhole\"\xc6\x01\n" +
+	"read_whole\x18\x04 \x01(\bR\treadWhole\"\xe8\x01\n" +
 	"\rCheckResponse\x12\x16\n" +
 	"\x06layers\x18\x01 \x01(\x03R\x06layers\x12\x16\n" +
 	"\x06filler\x18\x02 \x01(\x03R\x06filler\x12\x18\n" +
@@ -1535,7 +1982,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x04read\x18\x0f \x01(\x03R\x04read\x12\x16\n" +
 	"\x06strays\x18\x04 \x01(\x03R\x06strays\x12#\n" +
 	"\rproblem_count\x18\x05 \x01(\x03R\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"O\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x12 \n" +
+	"\vunaccounted\x18\n" +
+	" \x01(\x03R\vunaccounted\"O\n" +
 	"\x12SetNodeDutyRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x11.tidemark.v1.DutyR\x04duty\"-\n" +
@@ -1566,12 +2015,19 @@ const file_admin_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x18\n" +
 	"\apublish\x18\x04 \x01(\bR\apublish\"7\n" +
 	"\x12LoadFillerResponse\x12!\n" +
-	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*V\n" +
+	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*\xc2\x01\n" +
+	"\x0eOwnershipState\x12\x1f\n" +
+	"\x1bOWNERSHIP_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19OWNERSHIP_STATE_UNCHECKED\x10\x01\x12\x1b\n" +
+	"\x17OWNERSHIP_STATE_WAITING\x10\x02\x12\x19\n" +
+	"\x15OWNERSHIP_STATE_OWNER\x10\x03\x12\x1b\n" +
+	"\x17OWNERSHIP_STATE_MISSING\x10\x04\x12\x1b\n" +
+	"\x17OWNERSHIP_STATE_FOREIGN\x10\x05*V\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
-	"\fDUTY_REMOVED\x10\x032\xaf\b\n" +
+	"\fDUTY_REMOVED\x10\x032\xc7\t\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -1585,7 +2041,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12P\n" +
 	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12P\n" +
 	"\vBackUpShard\x12\x1f.tidemark.v1.BackUpShardRequest\x1a .tidemark.v1.BackUpShardResponse\x12A\n" +
-	"\x06Settle\x12\x1a.tidemark.v1.SettleRequest\x1a\x1b.tidemark.v1.SettleResponse\x12M\n" +
+	"\x06Settle\x12\x1a.tidemark.v1.SettleRequest\x1a\x1b.tidemark.v1.SettleResponse\x12G\n" +
+	"\bTakeOver\x12\x1c.tidemark.v1.TakeOverRequest\x1a\x1d.tidemark.v1.TakeOverResponse\x12M\n" +
+	"\n" +
+	"AcceptLoss\x12\x1e.tidemark.v1.AcceptLossRequest\x1a\x1f.tidemark.v1.AcceptLossResponse\x12M\n" +
 	"\n" +
 	"LoadFiller\x12\x1e.tidemark.v1.LoadFillerRequest\x1a\x1f.tidemark.v1.LoadFillerResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1601,81 +2060,96 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_admin_proto_goTypes = []any{
-	(Duty)(0),                       // 0: tidemark.v1.Duty
-	(*PauseCollectorRequest)(nil),   // 1: tidemark.v1.PauseCollectorRequest
-	(*PauseCollectorResponse)(nil),  // 2: tidemark.v1.PauseCollectorResponse
-	(*ResumeCollectorRequest)(nil),  // 3: tidemark.v1.ResumeCollectorRequest
-	(*ResumeCollectorResponse)(nil), // 4: tidemark.v1.ResumeCollectorResponse
-	(*GetCollectorRequest)(nil),     // 5: tidemark.v1.GetCollectorRequest
-	(*GetCollectorResponse)(nil),    // 6: tidemark.v1.GetCollectorResponse
-	(*GetStatusRequest)(nil),        // 7: tidemark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 8: tidemark.v1.GetStatusResponse
-	(*ShardStatus)(nil),             // 9: tidemark.v1.ShardStatus
-	(*DryRunMarkRequest)(nil),       // 10: tidemark.v1.DryRunMarkRequest
-	(*DryRunMarkResponse)(nil),      // 11: tidemark.v1.DryRunMarkResponse
-	(*CheckRequest)(nil),            // 12: tidemark.v1.CheckRequest
-	(*CheckResponse)(nil),           // 13: tidemark.v1.CheckResponse
-	(*SetNodeDutyRequest)(nil),      // 14: tidemark.v1.SetNodeDutyRequest
-	(*SetNodeDutyResponse)(nil),     // 15: tidemark.v1.SetNodeDutyResponse
-	(*BackUpShardRequest)(nil),      // 16: tidemark.v1.BackUpShardRequest
-	(*BackUpShardResponse)(nil),     // 17: tidemark.v1.BackUpShardResponse
-	(*SettleRequest)(nil),           // 18: tidemark.v1.SettleRequest
-	(*SettleResponse)(nil),          // 19: tidemark.v1.SettleResponse
-	(*Dropped)(nil),                 // 20: tidemark.v1.Dropped
-	(*LoadFillerRequest)(nil),       // 21: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 22: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 23: tidemark.v1.LoadFillerResponse
-	(*Problem)(nil),                 // 24: tidemark.v1.Problem
-	(*NodeStatus)(nil),              // 25: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 26: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 27: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 28: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 29: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 30: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 31: tidemark.v1.ListDeletionsResponse
+	(OwnershipState)(0),             // 0: tidemark.v1.OwnershipState
+	(Duty)(0),                       // 1: tidemark.v1.Duty
+	(*PauseCollectorRequest)(nil),   // 2: tidemark.v1.PauseCollectorRequest
+	(*PauseCollectorResponse)(nil),  // 3: tidemark.v1.PauseCollectorResponse
+	(*ResumeCollectorRequest)(nil),  // 4: tidemark.v1.ResumeCollectorRequest
+	(*ResumeCollectorResponse)(nil), // 5: tidemark.v1.ResumeCollectorResponse
+	(*GetCollectorRequest)(nil),     // 6: tidemark.v1.GetCollectorRequest
+	(*GetCollectorResponse)(nil),    // 7: tidemark.v1.GetCollectorResponse
+	(*Ownership)(nil),               // 8: tidemark.v1.Ownership
+	(*TakeOverRequest)(nil),         // 9: tidemark.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 10: tidemark.v1.TakeOverResponse
+	(*Losses)(nil),                  // 11: tidemark.v1.Losses
+	(*AcceptLossRequest)(nil),       // 12: tidemark.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 13: tidemark.v1.AcceptLossResponse
+	(*GetStatusRequest)(nil),        // 14: tidemark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 15: tidemark.v1.GetStatusResponse
+	(*ShardStatus)(nil),             // 16: tidemark.v1.ShardStatus
+	(*DryRunMarkRequest)(nil),       // 17: tidemark.v1.DryRunMarkRequest
+	(*DryRunMarkResponse)(nil),      // 18: tidemark.v1.DryRunMarkResponse
+	(*CheckRequest)(nil),            // 19: tidemark.v1.CheckRequest
+	(*CheckResponse)(nil),           // 20: tidemark.v1.CheckResponse
+	(*SetNodeDutyRequest)(nil),      // 21: tidemark.v1.SetNodeDutyRequest
+	(*SetNodeDutyResponse)(nil),     // 22: tidemark.v1.SetNodeDutyResponse
+	(*BackUpShardRequest)(nil),      // 23: tidemark.v1.BackUpShardRequest
+	(*BackUpShardResponse)(nil),     // 24: tidemark.v1.BackUpShardResponse
+	(*SettleRequest)(nil),           // 25: tidemark.v1.SettleRequest
+	(*SettleResponse)(nil),          // 26: tidemark.v1.SettleResponse
+	(*Dropped)(nil),                 // 27: tidemark.v1.Dropped
+	(*LoadFillerRequest)(nil),       // 28: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 29: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 30: tidemark.v1.LoadFillerResponse
+	(*Problem)(nil),                 // 31: tidemark.v1.Problem
+	(*NodeStatus)(nil),              // 32: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 33: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 34: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 35: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 36: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 37: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 38: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	24, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
-	25, // 1: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	9,  // 2: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	6,  // 3: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	0,  // 4: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	20, // 5: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	22, // 6: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	7,  // 7: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	26, // 8: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	27, // 9: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	28, // 10: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	1,  // 11: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	3,  // 12: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	5,  // 13: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	10, // 14: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	12, // 15: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	14, // 16: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	16, // 17: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	18, // 18: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	21, // 19: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	8,  // 20: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	29, // 21: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	30, // 22: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	31, // 23: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	2,  // 24: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	4,  // 25: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	6,  // 26: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	11, // 27: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	13, // 28: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	15, // 29: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	17, // 30: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	19, // 31: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	23, // 32: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	20, // [20:33] is the sub-list for method output_type
-	7,  // [7:20] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	31, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
+	8,  // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
+	11, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
+	0,  // 3: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
+	31, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
+	32, // 5: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	16, // 6: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	7,  // 7: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	1,  // 8: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	27, // 9: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	29, // 10: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	14, // 11: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	33, // 12: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	34, // 13: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	35, // 14: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	2,  // 15: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	4,  // 16: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	6,  // 17: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	17, // 18: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	19, // 19: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	21, // 20: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	23, // 21: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	25, // 22: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	9,  // 23: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
+	12, // 24: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
+	28, // 25: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	15, // 26: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	36, // 27: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	37, // 28: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	38, // 29: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	3,  // 30: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	5,  // 31: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	7,  // 32: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	18, // 33: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	20, // 34: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	22, // 35: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	24, // 36: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	26, // 37: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	10, // 38: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
+	13, // 39: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
+	30, // 40: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	26, // [26:41] is the sub-list for method output_type
+	11, // [11:26] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1689,8 +2163,8 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,12 @@ const (
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
+	// PeerServiceGetOwnershipProcedure is the fully-qualified name of the PeerService's GetOwnership
+	// RPC.
+	PeerServiceGetOwnershipProcedure = "/tidemark.v1.PeerService/GetOwnership"
+	// PeerServiceWriteFinalRecordProcedure is the fully-qualified name of the PeerService's
+	// WriteFinalRecord RPC.
+	PeerServiceWriteFinalRecordProcedure = "/tidemark.v1.PeerService/WriteFinalRecord"
 	// PeerServiceSettleShardProcedure is the fully-qualified name of the PeerService's SettleShard RPC.
 	PeerServiceSettleShardProcedure = "/tidemark.v1.PeerService/SettleShard"
 	// PeerServiceRemindProcedure is the fully-qualified name of the PeerService's Remind RPC.
@@ -95,12 +101,14 @@ type PeerServiceClient interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
-	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
+	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
@@ -145,7 +153,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("PinForLink")),
 			connect.WithClientOptions(opts...),
 		),
-		releaseLink: connect.NewClient[ReleaseRequest, ReleaseResponse](
+		releaseLink: connect.NewClient[ReleaseLinkRequest, ReleaseResponse](
 			httpClient,
 			baseURL+PeerServiceReleaseLinkProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
@@ -179,6 +187,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceListHostsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+			connect.WithClientOptions(opts...),
+		),
+		getOwnership: connect.NewClient[GetOwnershipRequest, Ownership](
+			httpClient,
+			baseURL+PeerServiceGetOwnershipProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("GetOwnership")),
+			connect.WithClientOptions(opts...),
+		),
+		writeFinalRecord: connect.NewClient[WriteFinalRecordRequest, WriteFinalRecordResponse](
+			httpClient,
+			baseURL+PeerServiceWriteFinalRecordProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 			connect.WithClientOptions(opts...),
 		),
 		settleShard: connect.NewClient[SettleShardRequest, SettleShardResponse](
@@ -267,12 +287,14 @@ type peerServiceClient struct {
 	addForwarded       *connect.Client[AddForwardedRequest, AddLayersResponse]
 	settleForwards     *connect.Client[SettleForwardsRequest, SettleForwardsResponse]
 	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
-	releaseLink        *connect.Client[ReleaseRequest, ReleaseResponse]
+	releaseLink        *connect.Client[ReleaseLinkRequest, ReleaseResponse]
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
 	compareLoads       *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
+	getOwnership       *connect.Client[GetOwnershipRequest, Ownership]
+	writeFinalRecord   *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
 	settleShard        *connect.Client[SettleShardRequest, SettleShardResponse]
 	remind             *connect.Client[RemindRequest, RemindResponse]
 	findLinks          *connect.Client[FindLinksRequest, FindLinksResponse]
@@ -316,7 +338,7 @@ func (c *peerServiceClient) PinForLink(ctx context.Context, req *PinForLinkReque
 }
 
 // ReleaseLink calls tidemark.v1.PeerService.ReleaseLink.
-func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseRequest) (*ReleaseResponse, error) {
+func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseLinkRequest) (*ReleaseResponse, error) {
 	response, err := c.releaseLink.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -363,6 +385,24 @@ func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderR
 // ListHosts calls tidemark.v1.PeerService.ListHosts.
 func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetOwnership calls tidemark.v1.PeerService.GetOwnership.
+func (c *peerServiceClient) GetOwnership(ctx context.Context, req *GetOwnershipRequest) (*Ownership, error) {
+	response, err := c.getOwnership.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WriteFinalRecord calls tidemark.v1.PeerService.WriteFinalRecord.
+func (c *peerServiceClient) WriteFinalRecord(ctx context.Context, req *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error) {
+	response, err := c.writeFinalRecord.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -491,12 +531,14 @@ type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
 	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
-	ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
+	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
 	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
@@ -571,6 +613,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceGetOwnershipHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceGetOwnershipProcedure,
+		svc.GetOwnership,
+		connect.WithSchema(peerServiceMethods.ByName("GetOwnership")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceWriteFinalRecordHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceWriteFinalRecordProcedure,
+		svc.WriteFinalRecord,
+		connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceSettleShardHandler := connect.NewUnaryHandlerSimple(
@@ -671,6 +725,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
+		case PeerServiceGetOwnershipProcedure:
+			peerServiceGetOwnershipHandler.ServeHTTP(w, r)
+		case PeerServiceWriteFinalRecordProcedure:
+			peerServiceWriteFinalRecordHandler.ServeHTTP(w, r)
 		case PeerServiceSettleShardProcedure:
 			peerServiceSettleShardHandler.ServeHTTP(w, r)
 		case PeerServiceRemindProcedure:
@@ -718,7 +776,7 @@ func (UnimplementedPeerServiceHandler) PinForLink(context.Context, *PinForLinkRe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.PinForLink is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
+func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReleaseLink is not implemented"))
 }
 
@@ -740,6 +798,14 @@ func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHold
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.GetOwnership is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.WriteFinalRecord is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {

@@ -232,6 +232,7 @@ type PinForLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Layer         string                 `protobuf:"bytes,2,opt,name=layer,proto3" json:"layer,omitempty"`
+	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"` // the link is new, so it must be refused if a layer of the chain is missing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +281,191 @@ func (x *PinForLinkRequest) GetLayer() string {
 	return ""
 }
 
+func (x *PinForLinkRequest) GetForChild() bool {
+	if x != nil {
+		return x.ForChild
+	}
+	return false
+}
+
+type ReleaseLinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	GarbageMs     int64                  `protobuf:"varint,2,opt,name=garbage_ms,json=garbageMs,proto3" json:"garbage_ms,omitempty"` // how long ago the link's children lost their last reference
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseLinkRequest) Reset() {
+	*x = ReleaseLinkRequest{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseLinkRequest) ProtoMessage() {}
+
+func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReleaseLinkRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *ReleaseLinkRequest) GetGarbageMs() int64 {
+	if x != nil {
+		return x.GarbageMs
+	}
+	return 0
+}
+
+type GetOwnershipRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnershipRequest) Reset() {
+	*x = GetOwnershipRequest{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnershipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnershipRequest) ProtoMessage() {}
+
+func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
+func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetOwnershipRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// A node that is about to take the shard's majority away has it stop granting, and write its
+// ownership record one last time.
+type WriteFinalRecordRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFinalRecordRequest) Reset() {
+	*x = WriteFinalRecordRequest{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFinalRecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFinalRecordRequest) ProtoMessage() {}
+
+func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
+func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WriteFinalRecordRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type WriteFinalRecordResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteFinalRecordResponse) Reset() {
+	*x = WriteFinalRecordResponse{}
+	mi := &file_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteFinalRecordResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteFinalRecordResponse) ProtoMessage() {}
+
+func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
+func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8}
+}
+
 type CountShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -288,7 +474,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +486,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +499,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 type CountShardsResponse struct {
@@ -325,7 +511,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +523,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +536,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -374,7 +560,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +572,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +585,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -440,7 +626,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +638,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +651,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -493,7 +679,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +691,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +704,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -548,7 +734,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +746,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +759,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -621,7 +807,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +819,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +832,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -671,7 +857,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +869,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +882,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -711,7 +897,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +909,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +922,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -763,7 +949,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +961,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +974,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -819,7 +1005,7 @@ type SettleShardRequest struct {
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +1017,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +1030,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -882,7 +1068,7 @@ type SettleShardResponse struct {
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
-	Forced        bool                   `protobuf:"varint,7,opt,name=forced,proto3" json:"forced,omitempty"`                     // and not restored, so it settles by itself
+	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
 	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -890,7 +1076,7 @@ type SettleShardResponse struct {
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1088,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1101,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -953,11 +1139,11 @@ func (x *SettleShardResponse) GetUnderWay() bool {
 	return false
 }
 
-func (x *SettleShardResponse) GetForced() bool {
+func (x *SettleShardResponse) GetMissing() int64 {
 	if x != nil {
-		return x.Forced
+		return x.Missing
 	}
-	return false
+	return 0
 }
 
 func (x *SettleShardResponse) GetStamp() uint64 {
@@ -979,7 +1165,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1177,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1190,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Link) GetToken() []byte {
@@ -1043,7 +1229,7 @@ type RemindRequest struct {
 
 func (x *RemindRequest) Reset() {
 	*x = RemindRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1241,7 @@ func (x *RemindRequest) String() string {
 func (*RemindRequest) ProtoMessage() {}
 
 func (x *RemindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1254,7 @@ func (x *RemindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindRequest.ProtoReflect.Descriptor instead.
 func (*RemindRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemindRequest) GetShard() uint32 {
@@ -1116,7 +1302,7 @@ func (x *RemindRequest) GetHolders() []uint32 {
 type RemindResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`     // these tokens can get no hold
-	Orphaned      []*Link                `protobuf:"bytes,2,rep,name=orphaned,proto3" json:"orphaned,omitempty"` // these parents can get none
+	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`     // these parents are gone, or their chains have a missing layer
 	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"` // of `named`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1124,7 +1310,7 @@ type RemindResponse struct {
 
 func (x *RemindResponse) Reset() {
 	*x = RemindResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1322,7 @@ func (x *RemindResponse) String() string {
 func (*RemindResponse) ProtoMessage() {}
 
 func (x *RemindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1335,7 @@ func (x *RemindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindResponse.ProtoReflect.Descriptor instead.
 func (*RemindResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemindResponse) GetUnheld() []*Link {
@@ -1159,9 +1345,9 @@ func (x *RemindResponse) GetUnheld() []*Link {
 	return nil
 }
 
-func (x *RemindResponse) GetOrphaned() []*Link {
+func (x *RemindResponse) GetBroken() []*Link {
 	if x != nil {
-		return x.Orphaned
+		return x.Broken
 	}
 	return nil
 }
@@ -1173,18 +1359,20 @@ func (x *RemindResponse) GetGone() []uint64 {
 	return nil
 }
 
-// This shard once made these pins. What are its links to those parents now?
+// This shard once made these pins. What are its links to those parents now? An answer that lets
+// a hold go takes two calls, with a write of the shard's ownership record in between.
 type FindLinksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Ticket        *RecordTicket          `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // from the last call with these links
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1384,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1397,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -1226,16 +1414,24 @@ func (x *FindLinksRequest) GetLinks() []*Link {
 	return nil
 }
 
+func (x *FindLinksRequest) GetTicket() *RecordTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type FindLinksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"` // one for each, with a token of zeros if there is none; empty while it is paused
+	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"` // one for each, with a token of zeros if there is none
+	Ticket        *RecordTicket          `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`   // in place of an answer: ask again soon, with this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1443,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1456,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -1268,6 +1464,66 @@ func (x *FindLinksResponse) GetPresent() []*Link {
 		return x.Present
 	}
 	return nil
+}
+
+func (x *FindLinksResponse) GetTicket() *RecordTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+// It stands for any write of the record that one epoch prepares from now on.
+type RecordTicket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         string                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Place         uint64                 `protobuf:"varint,2,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordTicket) Reset() {
+	*x = RecordTicket{}
+	mi := &file_peer_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordTicket) ProtoMessage() {}
+
+func (x *RecordTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordTicket.ProtoReflect.Descriptor instead.
+func (*RecordTicket) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RecordTicket) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+func (x *RecordTicket) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
 }
 
 // The node that gets this call answers for itself.
@@ -1279,7 +1535,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1547,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1560,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -1318,7 +1574,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1586,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1599,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -1369,7 +1625,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1637,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1650,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -1416,7 +1672,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1684,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1697,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -1482,7 +1738,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1750,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1763,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -1533,7 +1789,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1801,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1814,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1578,7 +1834,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1846,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1859,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1630,7 +1886,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1898,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1911,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1683,7 +1939,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1951,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1964,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -1736,7 +1992,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2004,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2017,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -1786,7 +2042,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2054,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2067,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -1825,7 +2081,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2093,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2106,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -1877,7 +2133,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2145,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2158,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -1935,10 +2191,20 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
 	"\x16SettleForwardsResponse\x12\x18\n" +
-	"\asettled\x18\x01 \x03(\fR\asettled\"?\n" +
+	"\asettled\x18\x01 \x03(\fR\asettled\"\\\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x14\n" +
+	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1b\n" +
+	"\tfor_child\x18\x03 \x01(\bR\bforChild\"G\n" +
+	"\x12ReleaseLinkRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1d\n" +
+	"\n" +
+	"garbage_ms\x18\x02 \x01(\x03R\tgarbageMs\"+\n" +
+	"\x13GetOwnershipRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"/\n" +
+	"\x17WriteFinalRecordRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x1a\n" +
+	"\x18WriteFinalRecordResponse\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\"j\n" +
@@ -1973,14 +2239,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04mend\x18\x03 \x01(\bR\x04mend\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xe0\x01\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xe2\x01\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
 	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
-	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x16\n" +
-	"\x06forced\x18\a \x01(\bR\x06forced\x12\x14\n" +
+	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
+	"\amissing\x18\t \x01(\x03R\amissing\x12\x14\n" +
 	"\x05stamp\x18\b \x01(\x04R\x05stampJ\x04\b\x03\x10\x04\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
@@ -1992,16 +2258,21 @@ const file_peer_proto_rawDesc = "" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
 	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\x12\x16\n" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\"~\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\"z\n" +
 	"\x0eRemindResponse\x12)\n" +
-	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12-\n" +
-	"\borphaned\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\borphaned\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\"Q\n" +
+	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
+	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\"\x84\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\"@\n" +
+	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x121\n" +
+	"\x06ticket\x18\x03 \x01(\v2\x19.tidemark.v1.RecordTicketR\x06ticket\"s\n" +
 	"\x11FindLinksResponse\x12+\n" +
-	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\"\x15\n" +
+	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\x121\n" +
+	"\x06ticket\x18\x02 \x01(\v2\x19.tidemark.v1.RecordTicketR\x06ticket\":\n" +
+	"\fRecordTicket\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\x04R\x05place\"\x15\n" +
 	"\x13DescribeNodeRequest\"B\n" +
 	"\x12ReadKeepersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -2039,18 +2310,20 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc8\r\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xf7\x0e\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
 	"\n" +
-	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12H\n" +
-	"\vReleaseLink\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
+	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12L\n" +
+	"\vReleaseLink\x12\x1f.tidemark.v1.ReleaseLinkRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
-	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12P\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12H\n" +
+	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
+	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12P\n" +
 	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12A\n" +
 	"\x06Remind\x12\x1a.tidemark.v1.RemindRequest\x1a\x1b.tidemark.v1.RemindResponse\x12J\n" +
 	"\tFindLinks\x12\x1d.tidemark.v1.FindLinksRequest\x1a\x1e.tidemark.v1.FindLinksResponse\x12I\n" +
@@ -2077,126 +2350,137 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
 	(*SettleForwardsRequest)(nil),     // 2: tidemark.v1.SettleForwardsRequest
 	(*SettleForwardsResponse)(nil),    // 3: tidemark.v1.SettleForwardsResponse
 	(*PinForLinkRequest)(nil),         // 4: tidemark.v1.PinForLinkRequest
-	(*CountShardsRequest)(nil),        // 5: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 6: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 7: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 8: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 9: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 10: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 11: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 12: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 13: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 14: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 15: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 16: tidemark.v1.SettleShardResponse
-	(*Link)(nil),                      // 17: tidemark.v1.Link
-	(*RemindRequest)(nil),             // 18: tidemark.v1.RemindRequest
-	(*RemindResponse)(nil),            // 19: tidemark.v1.RemindResponse
-	(*FindLinksRequest)(nil),          // 20: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),         // 21: tidemark.v1.FindLinksResponse
-	(*DescribeNodeRequest)(nil),       // 22: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 23: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 24: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 25: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 26: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 27: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 28: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 29: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 30: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 31: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 32: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 33: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 34: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 36: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 37: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 38: tidemark.v1.Relative
-	(*Hold)(nil),                      // 39: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 40: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 41: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 42: tidemark.v1.Holder
-	(*ReleaseRequest)(nil),            // 43: tidemark.v1.ReleaseRequest
-	(*AddLayersResponse)(nil),         // 44: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 45: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 46: tidemark.v1.ReleaseResponse
-	(*NodeStatus)(nil),                // 47: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 48: tidemark.v1.ListSuspectsResponse
-	(*Snapshot)(nil),                  // 49: tidemark.v1.Snapshot
-	(*ListHoldsResponse)(nil),         // 50: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 51: tidemark.v1.ListSnapshotsResponse
+	(*ReleaseLinkRequest)(nil),        // 5: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),       // 6: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),   // 7: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),  // 8: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),        // 9: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),       // 10: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                 // 11: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 12: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 13: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 14: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 15: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 16: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 17: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 18: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 19: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 20: tidemark.v1.SettleShardResponse
+	(*Link)(nil),                      // 21: tidemark.v1.Link
+	(*RemindRequest)(nil),             // 22: tidemark.v1.RemindRequest
+	(*RemindResponse)(nil),            // 23: tidemark.v1.RemindResponse
+	(*FindLinksRequest)(nil),          // 24: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),         // 25: tidemark.v1.FindLinksResponse
+	(*RecordTicket)(nil),              // 26: tidemark.v1.RecordTicket
+	(*DescribeNodeRequest)(nil),       // 27: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 28: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 29: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 30: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 31: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 32: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 33: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 34: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 35: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 36: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 37: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 38: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 39: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 41: tidemark.v1.AddLayersRequest
+	(*Dropped)(nil),                   // 42: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 43: tidemark.v1.Relative
+	(*Hold)(nil),                      // 44: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 45: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 46: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 47: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),         // 48: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 49: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 50: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                 // 51: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                // 52: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 53: tidemark.v1.ListSuspectsResponse
+	(*Snapshot)(nil),                  // 54: tidemark.v1.Snapshot
+	(*ListHoldsResponse)(nil),         // 55: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 56: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	36, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	7,  // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	37, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	17, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
-	17, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
-	17, // 5: tidemark.v1.RemindResponse.orphaned:type_name -> tidemark.v1.Link
-	17, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	17, // 7: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	25, // 8: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	38, // 9: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	39, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	35, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	40, // 12: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	41, // 13: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	42, // 14: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 15: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	2,  // 16: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	4,  // 17: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	43, // 18: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseRequest
-	5,  // 19: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	7,  // 20: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	9,  // 21: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	11, // 22: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	13, // 23: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	15, // 24: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	18, // 25: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
-	20, // 26: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	22, // 27: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	23, // 28: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	26, // 29: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	28, // 30: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	30, // 31: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 32: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	31, // 33: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	31, // 34: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	33, // 35: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	34, // 36: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	44, // 37: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	3,  // 38: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	45, // 39: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	46, // 40: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	6,  // 41: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	8,  // 42: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	10, // 43: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	12, // 44: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	14, // 45: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	16, // 46: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	19, // 47: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
-	21, // 48: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	47, // 49: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	24, // 50: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	27, // 51: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	29, // 52: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	48, // 53: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	49, // 54: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	32, // 55: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	32, // 56: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	50, // 57: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	51, // 58: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	37, // [37:59] is the sub-list for method output_type
-	15, // [15:37] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	41, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	11, // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	42, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	21, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
+	21, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
+	21, // 5: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
+	21, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	26, // 7: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
+	21, // 8: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	26, // 9: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
+	30, // 10: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	43, // 11: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	44, // 12: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	40, // 13: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	45, // 14: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	46, // 15: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	47, // 16: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 17: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	2,  // 18: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	4,  // 19: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	5,  // 20: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	9,  // 21: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	11, // 22: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	13, // 23: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	15, // 24: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	17, // 25: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	6,  // 26: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	7,  // 27: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	19, // 28: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	22, // 29: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	24, // 30: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	27, // 31: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	28, // 32: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	31, // 33: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	33, // 34: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	35, // 35: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 36: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	36, // 37: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	36, // 38: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	38, // 39: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	39, // 40: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	48, // 41: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	3,  // 42: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	49, // 43: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	50, // 44: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	10, // 45: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	12, // 46: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	14, // 47: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	16, // 48: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	18, // 49: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	51, // 50: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	8,  // 51: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	20, // 52: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	23, // 53: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	25, // 54: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	52, // 55: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	29, // 56: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	32, // 57: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	34, // 58: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	53, // 59: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	54, // 60: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	37, // 61: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	37, // 62: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	55, // 63: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	56, // 64: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	41, // [41:65] is the sub-list for method output_type
+	17, // [17:41] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2213,7 +2497,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

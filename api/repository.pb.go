@@ -538,6 +538,7 @@ type Snapshot struct {
 	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"` // decided by the catalog; see `follows` and `copy_of` in PublishRequest
 	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`                                          // of the whole chain, shared layers too; only in a listing with `sizes`
 	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                        // the number of layers, likewise
+	Missing       bool                   `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                   // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +627,13 @@ func (x *Snapshot) GetDepth() int32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *Snapshot) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
 }
 
 // A holder is one life of one host. The same host and boot_id give the same holder, so an
@@ -2415,6 +2423,7 @@ type ListSnapshotsRequest struct {
 	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
 	Sizes         bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
+	WithMissing   bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2480,6 +2489,13 @@ func (x *ListSnapshotsRequest) GetLabels() map[string]string {
 func (x *ListSnapshotsRequest) GetSizes() bool {
 	if x != nil {
 		return x.Sizes
+	}
+	return false
+}
+
+func (x *ListSnapshotsRequest) GetWithMissing() bool {
+	if x != nil {
+		return x.WithMissing
 	}
 	return false
 }
@@ -3108,7 +3124,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"\xae\x02\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"\xc8\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3117,7 +3133,8 @@ const file_repository_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x14\n" +
-	"\x05depth\x18\b \x01(\x05R\x05depth\x1a9\n" +
+	"\x05depth\x18\b \x01(\x05R\x05depth\x12\x18\n" +
+	"\amissing\x18\x0f \x01(\bR\amissing\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
@@ -3245,14 +3262,15 @@ const file_repository_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"r\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
-	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\x88\x02\n" +
+	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\xab\x02\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12E\n" +
 	"\x06labels\x18\x04 \x03(\v2-.tidemark.v1.ListSnapshotsRequest.LabelsEntryR\x06labels\x12\x14\n" +
-	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x1a9\n" +
+	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12!\n" +
+	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +

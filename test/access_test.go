@@ -278,7 +278,7 @@ func everyTrunkCall(c *cast) {
 			"DeleteSnapshot": onTrunk(w, t.DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: f["snapshot"]}),
 			"AddForwarded":   onTrunk(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
 			"PinForLink":     onTrunk(w, t.PinForLink, &api.PinForLinkRequest{}),
-			"ReleaseLink":    onTrunk(w, t.ReleaseLink, &api.ReleaseRequest{}),
+			"ReleaseLink":    onTrunk(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),
 		} {
 			if want := wantRefusal(caller, mayCall[name]); got != want {
 				c.Errorf("%s by %s: got the refusal %q, want %q", name, caller, got, want)

@@ -165,3 +165,11 @@ func (r *Router) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (
 func (r *Router) Settle(ctx context.Context, req *api.SettleRequest) (*api.SettleResponse, error) {
 	return call(ctx, r, target{shard: anyShard.shard, long: true}, (*node).Settle, req)
 }
+
+func (r *Router) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).TakeOver, req)
+}
+
+func (r *Router) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).AcceptLoss, req)
+}

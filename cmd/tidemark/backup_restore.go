@@ -3,14 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -19,7 +20,8 @@ The old cluster can never run again. Turn it off first; a node that still runs w
 Whatever was acknowledged after the backup began may be lost:
   - snapshots, holds, names and fences vanish, and deleted snapshots may return;
   - every holder's ID stops working, so hosts must register again.
-No object is deleted until "tidemark fsck" and "tidemark gc resume --restored".`
+No object is deleted until "tidemark gc resume --restored", and those that were made
+after the backup stay until "tidemark gc accept-loss".`
 
 func init() {
 	cmd := &cobra.Command{
@@ -44,14 +46,33 @@ Read docs/operations.md first.`,
 		if c.Shards < shards {
 			return fmt.Errorf("%w: the backup has %d shards; set shards to that in every node's file", errUsage, shards)
 		}
+		records, err := readAllRecords(ctx, layers, shards)
+		if err != nil {
+			return err
+		}
 		return asker.confirmed(cmd, fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0]), func(ctx context.Context) error {
-			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders}); err != nil {
+			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders, Records: records}); err != nil {
 				return err
 			}
-			time.Sleep(node.DeleteLease) // Ctrl-C must not let the new nodes start while old ones may delete
 			fmt.Fprintln(cmd.OutOrStdout(), "now start the new nodes with empty directories, and run tidemark fsck")
 			return nil
 		})
 	})
 	backupGroup.AddCommand(cmd)
+}
+
+// readAllRecords reads the ownership records of the backup's shards, and of any that
+// were added after it.
+func readAllRecords(ctx context.Context, layers *store.Layers, inBackup int) (all [][]string, _ error) {
+	for shard := 0; ; shard++ {
+		records, err := layers.ReadRecords(ctx, ids.Shard(shard))
+		if err != nil {
+			return nil, err
+		}
+		values := ownership.Values(records)
+		if shard >= inBackup && slices.Max(values) == "" {
+			return all, nil
+		}
+		all = append(all, values)
+	}
 }

@@ -11,50 +11,73 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "force-start",
-		Short: "Start shards that wait for a node which will not come back",
+		Short: "Start shards that wait for a lost node, or that another history has stopped",
 		Long: `A shard that has lost its majority waits until all its replicas are in reach,
 because any of them may hold the only copy of a write. Force-start ends the wait:
 the best log in reach becomes the truth, and the absent replicas are given up.
 
+A shard whose ownership record is of another history, or is gone, is stopped by
+that. Force-start shows the records, and lets the shard take over exactly those.
+
 Bring the missing nodes back instead, if you can. If you cannot, make sure that
-they are off: cut off but running, they could go on as a second repository.`,
+they are off, and that no other cluster uses the bucket.`,
 		Example: `  tidemark force-start --node http://10.0.0.1:7401
   tidemark force-start --shard 2 --yes`,
 		Args: cobra.NoArgs,
 	}
 	only := cmd.Flags().IntSlice("shard", nil, "start only this shard; repeat it to name more (default all that wait)")
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		status, err := r.firstStatus(ctx)
+		wanted := func(shard ids.Shard) bool { return len(*only) == 0 || slices.Contains(*only, int(shard)) }
+		forced, err := r.forceStalled(ctx, cmd, wanted)
 		if err != nil {
 			return err
 		}
-		stalled := slices.DeleteFunc(status.Stalled, func(o cluster.Override) bool {
-			return len(*only) > 0 && !slices.Contains(*only, int(o.Shard))
-		})
-		if len(stalled) == 0 {
-			return fmt.Errorf("%s knows of no such shard that is waiting; nothing was changed", status.URL)
+		// The user may have taken long to answer.
+		ctx, cancel := r.limit(cmd.Context())
+		defer cancel()
+		tookOver, err := r.takeOver(ctx, cmd, wanted, forced)
+		if err == nil && !tookOver && len(forced) == 0 {
+			return errors.New("no such shard is waiting for a node, or is stopped by its ownership record; nothing was changed")
 		}
-		if i := slices.IndexFunc(stalled, func(o cluster.Override) bool { return o.Survivor == "" }); i >= 0 {
-			return fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
-		}
-		return r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
-			for _, o := range stalled {
-				if err := raft.Force(ctx, r.http, status.Repository, o); err != nil {
-					return fmt.Errorf("shard %d: %w", o.Shard, err)
-				}
-				r.row(fmt.Sprintf("shard %d starts from %s", o.Shard, o.Survivor))
-			}
-			return nil
-		})
+		return err
 	})
 	r.asksFirst(cmd)
 	cmd.Flags().Lookup("json").Hidden = true
 	root.AddCommand(cmd)
+}
+
+// forceStalled starts the shards that have lost their majority, and returns them.
+func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted func(ids.Shard) bool) (forced []ids.Shard, _ error) {
+	status, err := r.firstStatus(ctx)
+	if err != nil {
+		// With PostgreSQL the nodes answer, and have no replicas to report.
+		_, unreachable := countShards(ctx, r)
+		return nil, unreachable
+	}
+	stalled := slices.DeleteFunc(status.Stalled, func(o cluster.Override) bool { return !wanted(o.Shard) })
+	if len(stalled) == 0 {
+		return nil, nil
+	}
+	if i := slices.IndexFunc(stalled, func(o cluster.Override) bool { return o.Survivor == "" }); i >= 0 {
+		return nil, fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
+	}
+	err = r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
+		for _, o := range stalled {
+			if err := raft.Force(ctx, r.http, status.Repository, o); err != nil {
+				return fmt.Errorf("shard %d: %w", o.Shard, err)
+			}
+			r.row(fmt.Sprintf("shard %d starts from %s", o.Shard, o.Survivor))
+			forced = append(forced, o.Shard)
+		}
+		return nil
+	})
+	return forced, err
 }
 
 func (r *remote) firstStatus(ctx context.Context) (raft.Status, error) {

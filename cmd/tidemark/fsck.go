@@ -19,16 +19,15 @@ func init() {
 		Use:   "fsck",
 		Short: "Check the catalog against itself and against the store",
 		Long: `Fsck checks every shard while the cluster serves. On a big catalog that takes
-minutes. It exits with 5 if it finds a problem. A shard that has lost an object
-also stops deleting, until gc resume. Strays are no problem: they are removed.
+minutes. It exits with 5 if it finds a problem, such as a sealed layer with no
+object; see gc accept-loss. Strays are late uploads of deleted layers, and are
+removed. Objects that this catalog never issued are unaccounted for, and stay.
 
 A listing does not prove that the bytes are there, so it also reads the end of
 each object of a random sample of layers. --sample all reads from every layer,
 and --whole reads and hashes every byte of those in the sample.
 
-After a restore it first settles the shards, which until then grant nothing.
-After force-start they settle by themselves, and it waits for that. Either way
-it says what was dropped because it was no longer whole.`,
+After a restore or force-start it first waits for the shards to settle.`,
 		Example: `  tidemark fsck
   tidemark fsck --sample all --whole
   tidemark fsck --json | jq -r '.problems[]'`,
@@ -42,11 +41,11 @@ it says what was dropped because it was no longer whole.`,
 		if err := settleIfNeeded(ctx, cmd, r); err != nil {
 			return err
 		}
-		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "READ", "PROBLEMS")
+		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "UNACCOUNTED", "READ", "PROBLEMS")
 		checks, err := onEveryShard(ctx, r, func(shard uint32) (*api.CheckResponse, error) {
 			return r.Raw().Check(ctx, &api.CheckRequest{Shard: shard, Sample: int64(count), SampleAll: sample == "all", ReadWhole: whole})
 		}, func(c *api.CheckResponse) []any {
-			return []any{c.Layers, c.Filler, c.Objects, c.Strays, c.Read, c.ProblemCount}
+			return []any{c.Layers, c.Filler, c.Objects, c.Strays, c.Unaccounted, c.Read, c.ProblemCount}
 		})
 		var problems int64
 		for shard, c := range checks {
@@ -56,7 +55,7 @@ it says what was dropped because it was no longer whole.`,
 			}
 		}
 		if problems > 0 {
-			err = errors.Join(fmt.Errorf("%w: found %d; see gc status for shards that stopped deleting", errProblems, problems), err)
+			err = errors.Join(fmt.Errorf("%w: found %d; tidemark status says what to do", errProblems, problems), err)
 		}
 		return err
 	})
@@ -71,7 +70,7 @@ func settleIfNeeded(ctx context.Context, cmd *cobra.Command, r *remote) error {
 	}
 	settled, err := r.Raw().Settle(ctx, &api.SettleRequest{})
 	if err != nil {
-		return fmt.Errorf("settling the catalog, in case it was restored or forced: %w", err)
+		return fmt.Errorf("waiting for the catalog to settle, in case it was restored or forced: %w", err)
 	}
 	for shard, s := range settled.Shards {
 		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, and dropped %s, %s, %s and %s\n", shard,

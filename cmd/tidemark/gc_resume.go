@@ -8,9 +8,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-const resumePlan = `Every object that the restored catalog does not keep will be deleted for good. That
-includes all layers made after the backup (fsck counts them as strays), and those that
-were held only by holds taken after it. Stop every VM that has not pinned its layers again.`
+const resumePlan = `Every layer that the restored catalog knows and does not keep will be deleted for good.
+That includes those that were kept only by holds and snapshots made after the backup.
+Stop every VM that has not pinned its layers again.`
 
 func init() {
 	cmd := &cobra.Command{
@@ -18,7 +18,8 @@ func init() {
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
-After force-start or a restore, run fsck first.`,
+After force-start or a restore, run fsck first, and gc accept-loss if it finds
+missing layers.`,
 		Example: `  tidemark gc resume`,
 		Args:    cobra.NoArgs,
 	}

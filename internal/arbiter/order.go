@@ -54,7 +54,7 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, fmt.Errorf("taking an epoch: %w", err)
 	}
-	state, err := catalog.Load(shard, settings.Clock.Wall().UnixMilli())
+	state, err := catalog.Load(shard)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -41,11 +42,12 @@ func (b *bucket) ReadOwn(_ context.Context, name string) ([]byte, error) {
 	return nil, store.ErrMissing
 }
 
-func (*bucket) Generation() int                                             { return 1 }
-func (*bucket) RestoredFrom(context.Context) (string, error)                { return testID, nil }
-func (*bucket) Founded(context.Context, ids.Shard) (bool, error)            { return false, nil }
-func (*bucket) RecordFounded(context.Context, ids.Shard) error              { return nil }
-func (*bucket) HasObjects(_ context.Context, shard ids.Shard) (bool, error) { return shard == 1, nil }
+func (*bucket) Generation() int { return 1 }
+
+// The operator saw a record of shard 1, which the backup lacks, and none of shard 2.
+func (*bucket) RestoredFrom(context.Context) (store.Restore, error) {
+	return store.Restore{Backup: testID, Records: [][]string{{"of shard 0"}, {"of shard 1"}}}, nil
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -59,6 +61,7 @@ func arbitrate(t *testing.T, rows engine.Shard) *arbiter.Loop {
 	must(t, err)
 	loop := arbiter.NewLoop(order)
 	go loop.Run(t.Context())
+	must(t, loop.Do(t.Context(), arbiter.Grant, catalogtest.Own))
 	return loop
 }
 
@@ -120,10 +123,12 @@ func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 	if state.Paused == "" || !state.Recovery.Unsettled() || state.Secret == "secret" {
 		t.Errorf("the state is %+v", state)
 	}
-	// The old cluster's clock may have been centuries ahead.
-	if state, _ = catalog.Load(rows, 0); state.NextSerial() < uint64(time.Now().AddDate(200, 0, 0).UnixMilli())*4096 {
-		t.Errorf("serials go on from %d", state.NextSerial())
-	}
+	must(t, arbitrate(t, rows).Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
+		tx.NoteColdStart(1)
+		if tx.State.Serving() == nil {
+			t.Error("it may grant before it has read its records")
+		}
+	}))
 }
 
 func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
@@ -135,6 +140,7 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 			tx.Pause("by an operator")
 			tx.EnterEra(era)
 			paused = tx.State.Paused
+			catalogtest.Own(tx)
 			tx.Walked() // an unsettled shard is not backed up
 			tx.FinishSettling(tx.State.Recovery.Stamp)
 		}))
@@ -169,7 +175,7 @@ func TestDamageToAnyObjectIsNoticed(t *testing.T) {
 	must(t, err)
 }
 
-func TestAShardYoungerThanTheBackupIsPausedIfItHasObjects(t *testing.T) {
+func TestAShardYoungerThanTheBackupIsPausedIfItHasServed(t *testing.T) {
 	b, _ := backUpHosts(t)
 	for shard, paused := range map[ids.Shard]bool{1: true, 2: false} {
 		rows := memory.New()
@@ -180,12 +186,14 @@ func TestAShardYoungerThanTheBackupIsPausedIfItHasObjects(t *testing.T) {
 	}
 }
 
-func TestABackupOfALaterFormatIsRefused(t *testing.T) {
+func TestABackupOfAnotherFormatIsRefused(t *testing.T) {
 	b, _ := backUpHosts(t)
 	m, err := ReadManifest(t.Context(), b, testID, 0)
-	must(t, errors.Join(err, catalog.ImportState(&engine.Batch{}, m.State, 1)))
-	m.State[0] = 100 // the format comes first
-	if catalog.ImportState(&engine.Batch{}, m.State, 1) == nil {
-		t.Error("it was taken for one that this binary can read")
+	must(t, errors.Join(err, catalog.ImportState(&engine.Batch{}, m.State, 1, nil)))
+	for _, format := range []byte{4, 5, 100} {
+		m.State[0] = format // it comes first
+		if err := catalog.ImportState(&engine.Batch{}, m.State, 1, nil); !errors.Is(err, catalog.ErrFormat) {
+			t.Errorf("format %d gave %v", format, err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // commitSize is how many bytes of rows are loaded in one commit.
@@ -17,9 +18,7 @@ const commitSize = 256 << 10
 type Source interface {
 	Store
 	Generation() int
-	RestoredFrom(ctx context.Context) (string, error)
-	HasObjects(ctx context.Context, shard ids.Shard) (bool, error)
-	RecordFounded(ctx context.Context, shard ids.Shard) error
+	RestoredFrom(ctx context.Context) (store.Restore, error)
 }
 
 // Load fills a shard of a restored repository, unless that has been done. It
@@ -38,26 +37,29 @@ func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) err
 		return view.Err()
 	}
 	l := loader{from: from, id: id, rows: rows, view: view, guard: engine.Guard{Epoch: epoch}}
-	if l.backup, err = from.RestoredFrom(ctx); err != nil {
+	restore, err := from.RestoredFrom(ctx)
+	if err != nil {
 		return err
+	}
+	l.backup = restore.Backup
+	if int(id) < len(restore.Records) {
+		l.records = restore.Records[id]
 	}
 	if err := l.load(ctx); err != nil {
 		return fmt.Errorf("loading backup %s: %w", l.backup, err)
-	}
-	if err := from.RecordFounded(ctx, id); err != nil {
-		return err
 	}
 	return l.commit()
 }
 
 type loader struct {
-	from   Source
-	backup string
-	id     ids.Shard
-	rows   engine.Shard
-	view   *catalog.View
-	guard  engine.Guard
-	batch  engine.Batch
+	from    Source
+	backup  string
+	records []string // that the shard may take over
+	id      ids.Shard
+	rows    engine.Shard
+	view    *catalog.View
+	guard   engine.Guard
+	batch   engine.Batch
 }
 
 // load leaves the state in the batch.
@@ -67,9 +69,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if int(l.id) >= m.Shards {
-		hasObjects, err := l.from.HasObjects(ctx, l.id)
-		catalog.ImportNothing(&l.batch, l.from.Generation(), hasObjects)
-		return err
+		return catalog.ImportState(&l.batch, nil, l.from.Generation(), l.records)
 	}
 	if m, err = ReadManifest(ctx, l.from, l.backup, l.id); err != nil {
 		return err
@@ -82,7 +82,7 @@ func (l *loader) load(ctx context.Context) error {
 			return err
 		}
 	}
-	return catalog.ImportState(&l.batch, m.State, l.from.Generation())
+	return catalog.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
 }
 
 // Verify reads all of a backup, and returns how many shards it has.

@@ -84,10 +84,11 @@ func (s *Schedule) prune(ctx context.Context, before string) error {
 	// Every shard that a restored cluster adds reads the backup that it came from.
 	origin := ""
 	if s.Store.Generation() > 0 {
-		var err error
-		if origin, err = s.Store.RestoredFrom(ctx); err != nil {
+		restore, err := s.Store.RestoredFrom(ctx)
+		if err != nil {
 			return err
 		}
+		origin = restore.Backup
 	}
 	// The marks go first, so that a backup that is listed is whole.
 	for _, under := range []string{donePrefix, prefix} {

@@ -74,6 +74,12 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if err := before.Recovery.Err(); err != nil {
 		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", err)
 	}
+	// The backup of a copy would pass for the newest, and push the original's out.
+	if err := before.Serving(); err != nil {
+		return Manifest{}, err
+	} else if before.Ownership.Waiting {
+		return Manifest{}, catalog.ErrMustWait
+	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
 		if _, err := ReadManifest(ctx, s.Store, id, ids.Shard(other)); errors.Is(err, store.ErrMissing) {
 			return Manifest{}, api.Errorf(api.InvalidArgument, "shard 0 goes last, and the backup lacks shard %d; take a new one", other)

@@ -65,6 +65,10 @@ func (v *View) audit(k key, data []byte) string {
 		return v.auditHold(h)
 	case tableKeeper:
 		return v.auditKeeper(k)
+	case tableDyingChild:
+		if child, found := v.row(k.lastSerial()); !found || child.State != Condemned || child.keeps != k.serialAt(1) {
+			return fmt.Sprintf("%v waits for a child that is not being deleted", v.layerID(k.serialAt(1)))
+		}
 	case tableName:
 		return v.auditName(k, data)
 	}
@@ -77,6 +81,11 @@ func (v *View) auditLayer(l Layer) string {
 	}
 	parent, found := v.row(l.keeps)
 	switch {
+	case l.State == Condemned && !v.has(dyingChildKey(l.keeps, l.ID.Serial)):
+		return fmt.Sprintf("the parent of %v does not wait for its deletion", l.ID)
+	case l.State == Condemned:
+		// Its parent may have been dropped, when an operator accepted a loss.
+		return ""
 	case !found || !parent.State.usable():
 		return fmt.Sprintf("the parent of %v went before it", l.ID)
 	case !v.has(childKey(l.keeps, l.ID.Serial)):
@@ -146,7 +155,7 @@ func (v *View) auditKeeper(k key) string {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.shard, Serial: by}); err == nil && s.Head.Serial == layer {
 			return ""
 		}
-	} else if child, found := v.row(by); found && child.keeps == layer && child.State != Deleted && !child.stray {
+	} else if child, found := v.row(by); found && child.keeps == layer && child.State.usable() {
 		return ""
 	}
 	return fmt.Sprintf("%v is kept by a snapshot or child that is gone", v.layerID(layer))

@@ -29,7 +29,7 @@ func FuzzRows(f *testing.F) {
 		&record{outcome: held, serial: 1, holder: 2, layer: 3},
 		&tombstones{layers: []uint64{1, 2}},
 		&queued{serial: 1, why: reason{holderFenced, 2, 3}},
-		&Layer{State: Deleted, end: &end{reason{cause: marked}, 90_000}},
+		&Layer{State: Deleted, end: &end{reason{cause: marked}, 90_000, 7}},
 	) {
 		f.Add(encode(r))
 	}
@@ -49,7 +49,7 @@ func FuzzRows(f *testing.F) {
 // FuzzReads plants one arbitrary row, and runs the reads that walk tables.
 func FuzzReads(f *testing.F) {
 	f.Add([]byte(layerKey(1)), encode(&Layer{ID: ids.Layer{Serial: 1}, State: Sealed, keeps: 1}))
-	for _, table := range "mlsHrhnktwxpdefgbWNST" {
+	for _, table := range "mlsHrhnktwxpdefgbWNSTcKMUOI" {
 		f.Add([]byte{byte(table), 0, 0, 0, 0, 0, 0, 0, 1}, []byte{2})
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
@@ -73,14 +73,15 @@ func FuzzReads(f *testing.F) {
 		view().Snapshots(Query{Limit: 10})
 		view().Snapshots(Query{Labels: []Label{{"a", "b"}}, Limit: 10})
 		view().AllWatched()
+		view().MissingLayers(ids.Layer{}, 10)
 		view().Keepers(ids.Layer{Serial: 1}, 10)
 		view().FindHolds([]uint64{1})
 		view().Weigh([]uint32{0}, 10)
 		view().Deletions(1, Bookmark{}, 10)
 		view().Holds(0, 0, 10)
 		view().Proposals(From(0), 10)
-		view().DyingLinks(From(0), 10)
-		if doomed := view().Doomed(From(0), 10); len(doomed) > 0 {
+		view().DyingLinks(Covered{10}, From(0), 10)
+		if doomed := view().Doomed(Covered{10}, From(0), 10).Doomed; len(doomed) > 0 {
 			t.Fatalf("one row alone doomed %v", doomed[0].Layer())
 		}
 	})

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -9,15 +8,15 @@ import (
 
 // dropped is the incremental mark: a layer is proposed in the decision that
 // drops a reference to it.
-func (tx *Tx) dropped(serial uint64, why reason) {
+func (tx *Tx) dropped(serial uint64, why reason, since int64) {
 	if !tx.env.FullMarkOnly {
-		tx.propose(serial, why)
+		tx.propose(serial, why, since)
 	}
 }
 
 // propose promises nothing: a proposal may be stale or plain wrong.
-func (tx *Tx) propose(serial uint64, why reason) (place uint64) {
-	return tx.enqueue(tableProposed, serial, why)
+func (tx *Tx) propose(serial uint64, why reason, since int64) (place uint64) {
+	return tx.enqueue(tableProposed, serial, why, since)
 }
 
 // A Proposal is a layer or link that may be garbage.
@@ -42,7 +41,7 @@ func (c Committed) Proposals(span Span, limit int) []Proposal {
 // has protected it, and one that comes after is refused (I5). While the
 // collector is paused it does nothing, and returns false.
 func (tx *Tx) Condemn(proposals []Proposal) bool {
-	if tx.State.Paused != "" {
+	if tx.State.WhyPaused() != "" {
 		return false
 	}
 	for _, p := range proposals {
@@ -52,7 +51,7 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 		if l, found := tx.row(p.serial); found && l.State.usable() && !tx.referenced(p.serial) {
 			l.end = &end{why: p.why}
-			tx.condemn(l)
+			tx.condemn(l, p.since)
 		} else if l.end != nil && p.why.cause != marked && p.why != l.end.why {
 			l.end.why = p.why // a stale proposal got there before that of the last reference
 			tx.putLayer(l)
@@ -61,67 +60,137 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 	return true
 }
 
-func (tx *Tx) condemn(l Layer) {
-	l.State, l.above = Condemned, ""
-	tx.putLayer(l)
+// condemn queues a layer or a link for deletion. It stops keeping its parent, which
+// is proposed in turn, so that one write of the record can cover a whole chain (I5).
+func (tx *Tx) condemn(l Layer, since int64) {
+	l.State = Condemned
+	l.above = ""
 	if l.isLink {
 		tx.remove(linkToKey(l.Parent))
-		tx.enqueue(tableDyingLink, l.ID.Serial, reason{})
-	} else {
-		tx.enqueue(tableCondemned, l.ID.Serial, reason{})
+		tx.mark(dyingToKey(l.Parent).serial(l.ID.Serial))
+		tx.unmarkMissing(l.Parent)
+		tx.enqueue(tableDyingLink, l.ID.Serial, reason{}, since)
+		tx.putLayer(l)
+		return
+	}
+	tx.unmarkMissing(l.ID)
+	place := tx.enqueue(tableCondemned, l.ID.Serial, reason{}, since)
+	if !l.stray {
+		l.end.place = place
+	}
+	tx.putLayer(l)
+	if !l.stray && l.keeps != 0 {
+		tx.remove(childKey(l.keeps, l.ID.Serial))
+		tx.mark(dyingChildKey(l.keeps, l.ID.Serial))
+		tx.propose(l.keeps, reason{cause: childDeleted, serial: l.ID.Serial}, since)
 	}
 }
 
-// A Doomed is the proof that a layer's condemnation is committed. The store
-// deletes nothing else, and only Committed.Doomed makes one (I6).
+// A Doomed is the proof that a layer may be deleted: its condemnation is committed
+// and has reached the ownership record, and its children are gone. The store deletes
+// nothing else, and only Committed makes one (I6, I7, I15).
 type Doomed struct {
 	queued
-	shard ids.Shard
+	shard   ids.Shard
+	parent  uint64
+	objects int
+}
+
+func doom(l Layer, q queued) Doomed {
+	d := Doomed{queued: q, shard: l.ID.Shard, parent: l.keeps}
+	if !l.stray {
+		d.objects = l.Spec.Objects()
+	}
+	return d
 }
 
 // Layer returns the layer whose object may be deleted.
 func (d Doomed) Layer() ids.Layer { return ids.Layer{Shard: d.shard, Serial: d.serial} }
 
+// A DoomedPage is a part of the delete queue.
+type DoomedPage struct {
+	Doomed []Doomed
+	// Last is the place of the last entry that was read, or 0. Entries that wait
+	// for their children are passed over; DoomedParents brings them back.
+	Last uint64
+	// Uncovered says that the next entry waits for a write of the record.
+	Uncovered bool
+}
+
 // Doomed reads the delete queue. It is empty while the collector is paused.
-func (c Committed) Doomed(span Span, limit int) []Doomed {
+func (c Committed) Doomed(covered Covered, span Span, limit int) (page DoomedPage) {
 	entries := c.queue(tableCondemned, span, limit)
-	if len(entries) == 0 || c.State().Paused != "" {
+	if len(entries) == 0 || c.paused() {
+		return DoomedPage{}
+	}
+	for _, q := range entries {
+		if !covered.Covers(q.place) {
+			page.Uncovered = true
+			break
+		}
+		page.Last = q.place
+		if l, found := c.row(q.serial); found && c.deletable(l) {
+			page.Doomed = append(page.Doomed, doom(l, q))
+		}
+	}
+	if c.err != nil {
+		return DoomedPage{}
+	}
+	return page
+}
+
+// DoomedParents returns the parents that were waiting only for these deletions.
+func (c Committed) DoomedParents(covered Covered, deleted []Doomed) []Doomed {
+	if len(deleted) == 0 || c.paused() {
 		return nil
 	}
-	var doomed []Doomed
-	for _, q := range entries {
-		// The row is the authority, not the queue. It is in another state if
-		// the deletion was confirmed between the two reads.
-		if l, found := c.row(q.serial); found && l.State == Condemned {
-			doomed = append(doomed, Doomed{q, c.shard})
+	var parents []Doomed
+	for _, child := range deleted {
+		if child.parent == 0 {
+			continue
+		}
+		l, found := c.row(child.parent)
+		if found && l.end != nil && !l.isLink && !l.stray && covered.Covers(l.end.place) && c.deletable(l) {
+			parents = append(parents, doom(l, queued{place: l.end.place, serial: l.ID.Serial}))
 		}
 	}
 	if c.err != nil {
 		return nil
 	}
-	return doomed
+	return parents
 }
 
-// Confirm records that the store has deleted these layers. Only now does each
-// stop keeping its parent, which is proposed in turn (I7).
+func (c Committed) paused() bool {
+	state := c.State()
+	return state.WhyPaused() != ""
+}
+
+// deletable goes by the row and not by the queue, which was read a moment earlier.
+// A condemned layer can get no new child, so the answer cannot go out of date.
+func (c Committed) deletable(l Layer) bool {
+	return l.State == Condemned && c.count(in(tableDyingChild).serial(l.ID.Serial), 1) == 0
+}
+
+// Confirm records that the store has deleted these layers. Only now may their
+// parents be deleted (I7).
 func (tx *Tx) Confirm(gone []Doomed) {
 	var buried tombstones
 	for _, d := range gone {
 		l, found := tx.row(d.serial)
-		if !tx.dequeue(tableCondemned, d.queued) || !found || l.State != Condemned {
+		queued := tx.dequeue(tableCondemned, d.queued)
+		if !queued || !found || l.State != Condemned {
 			continue
 		}
 		if !l.stray {
-			if l.end != nil {
-				l.end.at = tx.env.Now
-			}
+			l.end.at = tx.env.Now
 			if l.keeps != 0 {
-				tx.remove(childKey(l.keeps, d.serial))
-				tx.propose(l.keeps, reason{cause: childDeleted, serial: d.serial})
+				tx.remove(dyingChildKey(l.keeps, d.serial))
 			}
 			n := &tx.State.Counts
-			n.Layers, n.Bytes = n.Layers-1, n.Bytes-l.Spec.Size
-			n.DeletedLayers, n.DeletedBytes = n.DeletedLayers+1, n.DeletedBytes+l.Spec.Size
+			n.Layers--
+			n.Bytes -= l.Spec.Size
+			n.DeletedLayers++
+			n.DeletedBytes += l.Spec.Size
 		}
 		l.State = Deleted
 		tx.putLayer(l)
@@ -132,34 +201,6 @@ func (tx *Tx) Confirm(gone []Doomed) {
 	}
 }
 
-// Adopt condemns an object that has no row, or only a tombstone, as a stray
-// that counts against no parent. It leaves alone a serial that this shard has
-// yet to issue, and everything while the collector is paused.
-func (tx *Tx) Adopt(id ids.Layer) {
-	l, found := tx.row(id.Serial)
-	if found && l.State != Deleted || id.Serial >= tx.State.nextSerial || tx.State.Paused != "" {
-		return
-	}
-	l.stray = true
-	tx.condemn(l)
-}
-
-// ReportLost pauses the collector if a layer is still sealed, when the store
-// has said, after it was sealed, that its object is missing or wrong. Such a
-// loss means a bug or an intruder, and more deletion could only add to it.
-func (tx *Tx) ReportLost(id ids.Layer) (lost bool) {
-	l, err := tx.Layer(id)
-	if err != nil || l.State != Sealed {
-		return false
-	}
-	if !tx.State.Recovery.Walked() { // it was deleted in commits that are lost
-		tx.drop(l)
-		return false
-	}
-	tx.Pause(fmt.Sprintf("alarm: the object of sealed layer %v is missing or damaged; run tidemark fsck", id))
-	return true
-}
-
 // Pause stops condemning and deleting. The first reason stands.
 func (tx *Tx) Pause(reason string) {
 	if tx.State.Paused == "" {
@@ -167,8 +208,11 @@ func (tx *Tx) Pause(reason string) {
 	}
 }
 
-// Resume undoes Pause.
-func (tx *Tx) Resume() { tx.State.Paused = "" }
+// Resume undoes Pause, and ends the alarms for missing objects.
+func (tx *Tx) Resume() {
+	tx.State.Paused = ""
+	tx.dismissAlarms()
+}
 
 // tombstones are deleted rows that are kept for a window, so that a late
 // request is told "deleted" and not "unknown". They are also the record of

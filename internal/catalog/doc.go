@@ -6,12 +6,13 @@
 //	  └───────────condemn────────────────▲
 //
 // A layer has three kinds of reference: a published head, a hold, and a child
-// that is not yet deleted. A child keeps its parent, so protecting one layer
+// that is not yet condemned. A child keeps its parent, so protecting one layer
 // protects its chain, and every decision looks at one layer.
 //
 // Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
+// serials.go, ownership.go and loss.go keep a copy of the catalog from doing harm.
 // recovery.go and mend.go matter only after a restore or a forced start. keys.go
-// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I12.
+// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I15.
 package catalog
 
 import "errors"

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 
@@ -41,28 +40,26 @@ func (v *View) HasState() bool { return v.has(in(tableState)) }
 // HasRow reports whether an import has got as far as a key.
 func (v *View) HasRow(k []byte) bool { return v.has(k) }
 
-// ImportState ends an import. The shard starts paused and unsettled.
-func ImportState(batch *engine.Batch, stored []byte, generation int) error {
-	var s State
-	if !decode(stored, &s) || !s.readable() {
-		return errors.New("this binary cannot read the backup; run the version that wrote it")
+// ImportState ends an import. The shard starts paused and unsettled, and may take
+// over the ownership records that the operator saw. A shard that is younger than the
+// backup has no stored state, and starts empty.
+func ImportState(batch *engine.Batch, stored []byte, generation int, records []string) error {
+	s := State{version: formatVersion}
+	if stored != nil {
+		if err := s.decode(stored); err != nil {
+			return fmt.Errorf("this binary cannot read the backup: %w", err)
+		}
+		// A new secret makes every host notice the restore, and register again.
+		s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
 	}
-	// Holder numbers that were issued after the backup will be issued again. A
-	// new secret keeps two hosts from sharing an ID, and a fence.
-	s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
-	s.version = settlingFormat
-	s.Recovery = Recovery{generation: generation, phase: unwalked, before: s.nextSerial}
-	s.Paused, s.Mark.After, s.Reconcile.After = restoredPause, 0, 0
+	if stored != nil || len(records) > 0 {
+		s.Recovery = Recovery{Restored: true, phase: unwalked, before: s.NextSerial()}
+		s.Paused = restoredPause
+		s.Mark.After = 0
+		s.Reconcile.After = 0
+		s.accept(records)
+	}
+	s.Ownership.coldStart = 0 // the new cluster may give its first the same name as the old one's last
 	s.Save(batch)
 	return nil
-}
-
-// ImportNothing starts a shard that is younger than the backup. If it has
-// objects all the same, it was lost whole, and they too wait for the operator.
-func ImportNothing(batch *engine.Batch, generation int, hasObjects bool) {
-	s := State{version: formatVersion, Recovery: Recovery{generation: generation}}
-	if hasObjects {
-		s.Recovery.phase, s.Paused = settled, restoredPause
-	}
-	s.Save(batch)
 }

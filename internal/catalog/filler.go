@@ -18,6 +18,9 @@ type Filler struct {
 // behind. It returns the first of their consecutive serials.
 func (tx *Tx) LoadFiller(req Request, parent ids.Layer, batch []Filler, answer LinkAnswer) (uint64, error) {
 	rec, err := tx.once(req, func() (record, error) {
+		if err := tx.mayIssue(); err != nil {
+			return record{}, err
+		}
 		top, err := tx.fillerParent(req.Token, parent, answer)
 		if err != nil {
 			return record{}, err
@@ -31,7 +34,7 @@ func (tx *Tx) LoadFiller(req Request, parent ids.Layer, batch []Filler, answer L
 				return record{}, ChainTooDeep
 			}
 		}
-		first := tx.State.nextSerial
+		first := tx.State.NextSerial()
 		layers := make([]Layer, len(batch))
 		for i, f := range batch {
 			under := top

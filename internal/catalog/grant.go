@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"cmp"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // admit refuses a holder that was never issued, or is fenced (I9).
 func (tx *Tx) admit(holder ids.Holder) error {
@@ -33,23 +37,26 @@ func (tx *Tx) Pin(req Pin) (Hold, error) {
 			return record{}, err
 		}
 		if req.Snapshot.Serial == 0 {
-			return tx.holdSealed(req.Request, req.Layer)
+			if _, err := tx.sealed(req.Layer); err != nil {
+				return record{}, err
+			}
+			return tx.holdWhole(req.Request, req.Layer, 0)
 		}
 		snapshot, err := tx.Snapshot(req.Snapshot)
 		if err != nil {
 			return record{}, err
 		}
 		// A snapshot keeps its head, which was sealed when it was published.
-		return tx.hold(req.Request, snapshot.Head, snapshot.ID.Serial), nil
+		return tx.holdWhole(req.Request, snapshot.Head, snapshot.ID.Serial)
 	})
 	return tx.holdOf(req.Token, rec, err)
 }
 
-func (tx *Tx) holdSealed(req Request, id ids.Layer) (record, error) {
-	if _, err := tx.sealed(id); err != nil {
+func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (record, error) {
+	if err := tx.whole(layer); err != nil {
 		return record{}, err
 	}
-	return tx.hold(req, id, 0), nil
+	return tx.hold(req, layer, snapshot), nil
 }
 
 func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
@@ -79,11 +86,12 @@ func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
 // Release ends a hold, if it is there. It cannot end a link's hold.
 func (tx *Tx) Release(id ids.Hold) {
 	if id.Holder != linkHolder {
-		tx.release(id, reason{cause: released})
+		tx.release(id, reason{cause: released}, tx.env.Now)
 	}
 }
 
-func (tx *Tx) release(id ids.Hold, why reason) {
+// release ends a hold. If that makes garbage, its age counts from since.
+func (tx *Tx) release(id ids.Hold, why reason, since int64) {
 	h := Hold{ID: id}
 	if !tx.get(holdKey(id), &h) {
 		return
@@ -94,7 +102,7 @@ func (tx *Tx) release(id ids.Hold, why reason) {
 	tx.retire(h.Token)
 	// Most holds end while their snapshot lives. Its deletion will propose the layer.
 	if h.snapshot == 0 || !tx.State.memo.outlived(h.snapshot, id.Serial) && !tx.lives(record{outcome: published, serial: h.snapshot}) {
-		tx.dropped(h.Layer.Serial, why)
+		tx.dropped(h.Layer.Serial, why, since)
 	}
 }
 
@@ -136,8 +144,14 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if int(parent.depth)+len(req.Specs) > MaxDepth {
 			return record{}, ChainTooDeep
 		}
+		if err := tx.whole(parent.ID); err != nil {
+			return record{}, err
+		}
 		if to := tx.place(req.Token, parent); to != tx.shard {
 			return record{outcome: forwarded, shard: to}, nil
+		}
+		if err := tx.mayIssue(); err != nil {
+			return record{}, err
 		}
 		return tx.stack(req, parent), nil
 	})
@@ -159,7 +173,7 @@ func (tx *Tx) stack(req Add, top Layer) record {
 
 // addChild stores l under a parent, which is a layer, a link or zero.
 func (tx *Tx) addChild(parent, l Layer) Layer {
-	l.ID = tx.layerID(tx.newSerial())
+	l.ID = tx.layerID(tx.newID())
 	l.Parent, l.keeps, l.depth = parent.ID, parent.ID.Serial, parent.depth+1
 	if parent.isLink {
 		l.Parent = parent.Parent
@@ -246,6 +260,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return record{}, err
 		}
+		if err := cmp.Or(tx.whole(req.Head), tx.mayIssue()); err != nil {
+			return record{}, err
+		}
 		head, _ := tx.row(req.Head.Serial)
 		created, err := tx.creationTime(req, head)
 		if err != nil {
@@ -253,7 +270,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		}
 		s.Created = created
 		tx.notePublished(&head, created)
-		return tx.publish(s, tx.newSerial()), nil
+		return tx.publish(s, tx.newID()), nil
 	})
 	if err != nil {
 		return Snapshot{}, err
@@ -317,9 +334,9 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	tx.remove(headKey(s.Head.Serial, id.Serial))
 	tx.remove(namespaceKey(s.Namespace, id.Serial))
 	tx.State.Counts.Snapshots--
-	tx.State.memo.deleted(id.Serial, tx.State.nextSerial)
+	tx.State.memo.deleted(id.Serial, tx.State.NextSerial())
 	tx.retire(s.token)
 	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
-	tx.dropped(s.Head.Serial, reason{cause: snapshotDeleted, serial: id.Serial})
+	tx.dropped(s.Head.Serial, reason{cause: snapshotDeleted, serial: id.Serial}, tx.env.Now)
 	return 0
 }

@@ -50,8 +50,8 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 	if tx.get(boot, &known) {
 		return tx.holder(uint32(known.to)).ID, nil
 	}
-	if _, due := tx.State.NextBlock(); due {
-		return ids.Holder{}, errors.New("shard 0 must first claim more holder numbers in the bucket")
+	if _, due := tx.State.WantsHolders(); due {
+		return ids.Holder{}, ErrNoBlock
 	} else if tx.State.lastHolder == math.MaxUint32 {
 		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
 	}
@@ -68,18 +68,18 @@ func (tx *Tx) putHolder(h Holder) {
 
 // Holder numbers come in blocks, and each block after the first is claimed in the
 // bucket before it is used. So no loss of commits can give two hosts one number,
-// which would let the fence of either end the holds of both (I12).
-const holderBlock = 1 << 16
+// which would let the fence of either end the holds of both (I14).
+const holderBlock = 1 << 12
 
-// NextBlock returns the lowest block that shard 0 could take, and whether it needs one.
-func (s *State) NextBlock() (block uint32, due bool) {
+// WantsHolders returns the lowest block that shard 0 could take, and whether it needs one.
+func (s *State) WantsHolders() (block uint32, due bool) {
 	next := s.lastHolder + 1
 	return next / holderBlock, next != 0 && next%holderBlock == 0
 }
 
-// TakeBlock goes on to a block that has just been claimed.
-func (tx *Tx) TakeBlock(block uint32) {
-	if lowest, due := tx.State.NextBlock(); due && block >= lowest {
+// TakeHolders goes on to a block that has just been claimed.
+func (tx *Tx) TakeHolders(block uint32) {
+	if lowest, due := tx.State.WantsHolders(); due && block >= lowest {
 		tx.State.lastHolder = uint32(min(uint64(block)*holderBlock, math.MaxUint32))
 	}
 }
@@ -191,7 +191,7 @@ func (tx *Tx) Drain(limit int) (more bool) {
 	for _, holder := range tx.holdersIn(tableDraining, 0, limit) {
 		holds := tx.Holds(holder, 0, limit)
 		for _, h := range holds {
-			tx.release(h.ID, reason{holderFenced, h.ID.Serial, holder})
+			tx.release(h.ID, reason{holderFenced, h.ID.Serial, holder}, tx.env.Now)
 		}
 		if len(holds) < limit {
 			tx.remove(in(tableDraining).holder(holder))

@@ -40,7 +40,8 @@ func (v *View) Keepers(id ids.Layer, limit int) (k Keepers) {
 			k.Snapshots = append(k.Snapshots, s)
 		}
 	}
-	for _, serial := range serials(in(tableKeeper).serial(id.Serial).tag(byChild)) {
+	children := serials(in(tableKeeper).serial(id.Serial).tag(byChild))
+	for _, serial := range append(children, serials(in(tableDyingChild).serial(id.Serial))...) {
 		k.Children = append(k.Children, v.layerID(serial))
 	}
 	for _, serial := range serials(in(tableHeld).serial(id.Serial)) {

@@ -18,6 +18,9 @@ const (
 	tableState = 'm' // → State
 	tableEra   = 'E' // number of a forced start that has unsettled the shard
 
+	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
+	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
+
 	tableLayer    = 'l' // serial → Layer, which may be a link
 	tableSnapshot = 's' // serial → Snapshot
 	tableHold     = 'H' // holder, serial → Hold
@@ -26,9 +29,13 @@ const (
 	tableKeeper = 'r' // layer, byHead or byChild, serial of the snapshot or child
 	tableHeld   = 'h' // layer, serial of the hold
 
+	// A condemned child no longer keeps its parent, but must be deleted before it.
+	tableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted
+
 	tableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
 	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot
 	tableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
+	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
 
 	tableToken      = 't' // token → record
 	tableOldForward = 'w' // forwarded token below the horizon → shard
@@ -38,6 +45,9 @@ const (
 	tableCondemned = 'd' // place → queued
 	tableDyingLink = 'e' // place → queued
 	tableLost      = 'z' // layer or link that settling has dropped, and that may still have children or snapshots
+
+	tableMissing     = 'M' // shard and serial of a layer, or of a link's parent → finding
+	tableUnaccounted = 'U' // serial of an object → finding
 
 	tableFenced   = 'f' // holder
 	tableDraining = 'g' // fenced holder that may still have holds here
@@ -121,6 +131,14 @@ func headKey(layer, snapshot uint64) key {
 func childKey(layer, child uint64) key {
 	return in(tableKeeper).serial(layer).tag(byChild).serial(child)
 }
+
+func dyingChildKey(layer, child uint64) key { return in(tableDyingChild).serial(layer).serial(child) }
+
+func epochKey(epoch string) key        { return in(tableEpoch).text(epoch) }
+func issuedKey(block uint64) key       { return in(tableIssued).serial(block) }
+func unaccountedKey(serial uint64) key { return in(tableUnaccounted).serial(serial) }
+func missingKey(id ids.Layer) key      { return in(tableMissing).shard(id.Shard).serial(id.Serial) }
+func dyingToKey(id ids.Layer) key      { return in(tableDyingTo).shard(id.Shard).serial(id.Serial) }
 
 func heldKey(layer, hold uint64) key { return in(tableHeld).serial(layer).serial(hold) }
 

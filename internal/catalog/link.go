@@ -38,8 +38,14 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if err := tx.admit(req.Holder); err != nil {
 			return record{}, err
 		}
+		if err := tx.mayIssue(); err != nil {
+			return record{}, err
+		}
 		parent, err := tx.attach(req.Token, req.Parent, answer)
 		if err != nil {
+			return record{}, err
+		}
+		if err := tx.whole(parent.ID); err != nil {
 			return record{}, err
 		}
 		// The shard that forwarded it has checked this too, but perhaps for another request.
@@ -53,7 +59,7 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 	})
 	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {
 		if link, found := tx.linkTo(req.Parent); found {
-			tx.propose(link.ID.Serial, reason{}) // it may never get a child now
+			tx.propose(link.ID.Serial, reason{}, tx.env.Now) // it may never get a child now
 		}
 	}
 	return tx.addedOf(req, rec, err)
@@ -89,7 +95,7 @@ func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (La
 		tx.putLayer(link)
 		return link, nil
 	default: // its token has expired there
-		tx.condemn(link)
+		tx.condemn(link, tx.env.Now)
 	}
 	return Layer{}, NeedLink{tx.newLink(request, parent)}
 }
@@ -98,7 +104,7 @@ func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (La
 func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	// The request's own time bounds what a wild clock can put in the token.
 	now := min(max(tx.env.Now, request.UnixMilli()), request.UnixMilli()+tx.env.Window)
-	serial := tx.newSerial()
+	serial := tx.newID()
 	link := Layer{
 		ID: tx.layerID(serial), Parent: parent, State: Open,
 		isLink: true, token: ids.LinkTokenAt(now, tx.shard, serial), born: tx.State.Horizon,
@@ -109,17 +115,32 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	return LinkPin{parent, link.token}
 }
 
-// PinForLink grants the hold of another shard's link.
+// PinForLink grants the hold of another shard's link. It does so even on a chain
+// with a missing layer, which must keep its references (I13).
 func (tx *Tx) PinForLink(pin LinkPin) (Hold, error) {
 	req := Request{Token: pin.Token, Holder: ids.Holder{Number: linkHolder}, ofLink: true}
-	rec, err := tx.once(req, func() (record, error) { return tx.holdSealed(req, pin.Parent) })
+	rec, err := tx.once(req, func() (record, error) {
+		if _, err := tx.sealed(pin.Parent); err != nil {
+			return record{}, err
+		}
+		return tx.hold(req, pin.Parent, 0), nil
+	})
 	return tx.holdOf(pin.Token, rec, err)
 }
 
-// ReleaseLink ends the hold of another shard's link, which is dying.
-func (tx *Tx) ReleaseLink(id ids.Hold) {
+// PinForNewLink is PinForLink for a link that is about to get its first child.
+func (tx *Tx) PinForNewLink(pin LinkPin) (Hold, error) {
+	if _, err := tx.usable(pin.Parent); err == nil && !tx.Whole(tx.State, pin.Parent) {
+		return Hold{}, ErrMissing
+	}
+	return tx.PinForLink(pin)
+}
+
+// ReleaseLink ends the hold of another shard's link, which is dying. Its children
+// lost their last reference so many milliseconds ago.
+func (tx *Tx) ReleaseLink(id ids.Hold, age int64) {
 	if id.Holder == linkHolder {
-		tx.release(id, reason{cause: linkReleased})
+		tx.release(id, reason{cause: linkReleased}, tx.env.Now-max(age, 0))
 	}
 }
 
@@ -131,21 +152,44 @@ type DyingLink struct {
 	queued
 }
 
-// DyingLinks reads the queue of dying links.
-func (c Committed) DyingLinks(span Span, limit int) []DyingLink {
-	var links []DyingLink
-	for _, q := range c.queue(tableDyingLink, span, limit) {
-		if l, found := c.row(q.serial); found && l.isLink && l.State == Condemned {
-			links = append(links, DyingLink{LinkPin{l.Parent, l.token}, q})
+// Since returns when the link's children lost their last reference.
+func (l DyingLink) Since() int64 { return l.since }
+
+// A DyingLinkPage is a part of the queue of dying links; see DoomedPage.
+type DyingLinkPage struct {
+	Links     []DyingLink
+	Last      uint64
+	Uncovered bool
+}
+
+// DyingLinks reads the queue of dying links. Releasing a link's hold lets its
+// parent be deleted, so it needs the same proof as a deletion (I7, I15).
+func (c Committed) DyingLinks(covered Covered, span Span, limit int) (page DyingLinkPage) {
+	entries := c.queue(tableDyingLink, span, limit)
+	if len(entries) == 0 || c.paused() {
+		return DyingLinkPage{}
+	}
+	for _, q := range entries {
+		if !covered.Covers(q.place) {
+			page.Uncovered = true
+			break
+		}
+		page.Last = q.place
+		if l, found := c.row(q.serial); found && l.isLink && c.deletable(l) {
+			page.Links = append(page.Links, DyingLink{LinkPin{l.Parent, l.token}, q})
 		}
 	}
-	return links
+	if c.err != nil {
+		return DyingLinkPage{}
+	}
+	return page
 }
 
 // ConfirmLink forgets a dying link whose hold is known to be gone.
 func (tx *Tx) ConfirmLink(link DyingLink) {
 	if tx.dequeue(tableDyingLink, link.queued) {
 		tx.remove(layerKey(link.serial))
+		tx.remove(dyingToKey(link.Parent).serial(link.serial))
 		tx.State.Counts.Links--
 	}
 }

@@ -19,7 +19,7 @@ type MarkPage struct {
 // that it keeps, and layers form a forest, so a layer is out of reach of all
 // heads and holds exactly if every path down from it ends in a tip with no
 // reference. The mark finds those tips by reading three tables side by side,
-// with no memory of other pages, and Confirm works up from them.
+// with no memory of other pages, and Condemn works up from them.
 //
 // Its reads are not from one moment, so it may be wrong either way (I5).
 func (c Committed) Mark(after uint64, limit int) MarkPage {
@@ -61,11 +61,11 @@ func (v *View) unreferenced(table byte, serials []uint64) []uint64 {
 // Propose queues the tips that the full mark found, and returns the place of
 // the last. While the collector is paused it does nothing, and returns 0.
 func (tx *Tx) Propose(tips []uint64) (place uint64) {
-	if tx.State.Paused != "" {
+	if tx.State.WhyPaused() != "" {
 		return 0
 	}
 	for _, serial := range tips {
-		place = tx.propose(serial, reason{cause: marked})
+		place = tx.propose(serial, reason{cause: marked}, tx.env.Now)
 	}
 	return place
 }

@@ -8,8 +8,8 @@ import (
 )
 
 // Settling is rounds of passes over every shard, until a whole round changes
-// nothing (I12). In a pass a shard drops all that rests on a lost layer, and
-// reminds the others of all that it counts on them for. Each step is right
+// nothing (I12). In a pass a shard drops all that rests on a layer whose loss an
+// operator has accepted, and reminds the others of all that it counts on them for. Each step is right
 // whenever it is taken, so shards that have lost nothing go on granting.
 // Dropping a row deletes no object. journal/forced-start.md has the cases.
 
@@ -97,19 +97,25 @@ func (tx *Tx) Relink(pin LinkPin) {
 	}
 }
 
-// Orphan takes the news that a link's parent has gone. Its children go too, and
-// the shard grants nothing meanwhile (I10, I12).
-func (tx *Tx) Orphan(pin LinkPin) {
+// NoteParent takes the answer to a link's repeated pin: whether its parent's chain
+// is whole. If it is not, the link's descendants get no new reference (I13).
+func (tx *Tx) NoteParent(pin LinkPin, whole bool) {
 	link, current := tx.linkOf(pin)
-	if !current {
-		return
+	switch {
+	case !current:
+	case whole:
+		tx.unmarkMissing(pin.Parent)
+	case tx.referenced(link.ID.Serial):
+		tx.markMissing(pin.Parent, finding{})
+	default:
+		tx.condemn(link, tx.env.Now)
 	}
-	if tx.condemn(link); tx.referenced(link.ID.Serial) {
-		if !tx.State.Recovery.Unsettled() {
-			tx.unsettle(walked, orphanedPause)
-		}
-		tx.lose(link.ID.Serial)
-	}
+}
+
+// LinkTo returns the pin of the pending or live link to a parent on another shard.
+func (v *View) LinkTo(parent ids.Layer) (LinkPin, bool) {
+	link, found := v.linkTo(parent)
+	return LinkPin{parent, link.token}, found
 }
 
 // lose queues a layer or link, for the pass to drop what rests on it.
@@ -122,14 +128,13 @@ func (tx *Tx) lose(serial uint64) {
 func (tx *Tx) drop(l Layer) {
 	if l.keeps != 0 {
 		tx.remove(childKey(l.keeps, l.ID.Serial))
-		tx.propose(l.keeps, reason{cause: dropped})
+		tx.propose(l.keeps, reason{cause: dropped}, tx.env.Now)
 	}
-	if l.State == Condemned {
-		l.stray = true // it is in the delete queue already
-	} else {
-		l.State, l.above, l.end = Deleted, "", &end{reason{cause: dropped}, tx.env.Now}
-		tx.bury(tombstones{layers: []uint64{l.ID.Serial}})
-	}
+	l.State = Deleted
+	l.above = ""
+	l.end = &end{why: reason{cause: dropped}, at: tx.env.Now}
+	tx.bury(tombstones{layers: []uint64{l.ID.Serial}})
+	tx.unmarkMissing(l.ID)
 	tx.putLayer(l)
 	tx.lose(l.ID.Serial)
 	n := &tx.State.Counts
@@ -164,7 +169,7 @@ func (tx *Tx) mendHold(id ids.Hold) {
 	h, r := Hold{ID: id}, &tx.State.Recovery
 	tx.get(holdKey(id), &h)
 	if _, err := tx.usable(h.Layer); err != nil {
-		tx.release(id, reason{cause: dropped})
+		tx.release(id, reason{cause: dropped}, tx.env.Now)
 		if tx.restamp(); id.Holder != linkHolder {
 			r.Holds++
 		}

@@ -19,12 +19,3 @@ func (s Spec) ObjectSize(n int) int64 {
 // Objects returns how many objects the layer may have. It returns 0 for a
 // stray, because then only the bucket can tell.
 func (d Doomed) Objects() int { return d.objects }
-
-// objectsOf is what Doomed.Objects will return for a layer.
-func (v *View) objectsOf(serial uint64) int {
-	l, found := v.row(serial)
-	if !found || l.stray {
-		return 0
-	}
-	return l.Spec.Objects()
-}

@@ -23,10 +23,8 @@ func NewCommitted(id ids.Shard, shard engine.Shard) Committed { return Committed
 type queued struct {
 	place  uint64
 	serial uint64
-	since  int64
+	since  int64  // when its chain lost its last reference
 	why    reason // of a proposal
-
-	objects int // of a condemned layer; it comes from the row, and is not stored here
 }
 
 func (q *queued) fields(c *codec) {
@@ -48,9 +46,9 @@ type Span struct {
 // From returns the span of all places after one.
 func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
 
-func (tx *Tx) enqueue(table byte, serial uint64, why reason) (place uint64) {
+func (tx *Tx) enqueue(table byte, serial uint64, why reason, since int64) (place uint64) {
 	place = tx.newSerial()
-	tx.put(in(table).serial(place), &queued{serial: serial, since: tx.env.Now, why: why})
+	tx.put(in(table).serial(place), &queued{serial: serial, since: since, why: why})
 	return place
 }
 
@@ -71,11 +69,6 @@ func (v *View) queue(table byte, span Span, limit int) []queued {
 		v.decode(k, data, &q)
 		entries = append(entries, q)
 	})
-	if table == tableCondemned {
-		for i, q := range entries {
-			entries[i].objects = v.objectsOf(q.serial)
-		}
-	}
 	return entries
 }
 
@@ -86,21 +79,29 @@ type Backlog struct {
 	Oldest              int64 // likewise, of all three queues
 }
 
-// Backlog counts each queue, up to a limit.
-func (v *View) Backlog(limit int) Backlog {
-	b := Backlog{
-		Proposed:  v.count(in(tableProposed), limit),
-		Condemned: v.count(in(tableCondemned), limit) + v.count(in(tableDyingLink), limit),
-	}
-	for _, table := range []byte{tableCondemned, tableProposed, tableDyingLink} {
-		for _, q := range v.queue(table, From(0), 1) {
-			if table == tableCondemned {
-				b.OldestCondemned = q.since
+// Backlog counts each queue, up to a limit. A parent inherits its age from its
+// child, so the oldest entry need not be the first.
+func (v *View) Backlog(limit int) (b Backlog) {
+	for _, table := range []byte{tableProposed, tableCondemned, tableDyingLink} {
+		for _, q := range v.queue(table, From(0), limit) {
+			b.Oldest = earlier(b.Oldest, q.since)
+			if table == tableProposed {
+				b.Proposed++
+				continue
 			}
-			if b.Oldest == 0 || q.since < b.Oldest {
-				b.Oldest = q.since
+			b.Condemned++
+			if table == tableCondemned {
+				b.OldestCondemned = earlier(b.OldestCondemned, q.since)
 			}
 		}
 	}
 	return b
+}
+
+// earlier returns the earlier of two times, of which the first may be 0 for none.
+func earlier(a, b int64) int64 {
+	if a == 0 {
+		return b
+	}
+	return min(a, b)
 }

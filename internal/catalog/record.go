@@ -58,11 +58,14 @@ func (r reason) text(shard ids.Shard) string {
 type end struct {
 	why reason
 	at  int64
+	// place is that of its entry in the delete queue.
+	place uint64
 }
 
 func (e *end) fields(c *codec) {
 	e.why.fields(c)
 	number(c, &e.at)
+	number(c, &e.place)
 }
 
 // A Deletion is that of a layer, a stray object or a snapshot.

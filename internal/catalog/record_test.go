@@ -69,7 +69,7 @@ func TestRecordOfDeletions(t *testing.T) {
 func TestAStrayKeepsItsLayersReason(t *testing.T) {
 	s := newScript(t)
 	s.play("add t - L; release t; propose; condemn; delete; confirm; wait 1m")
-	s.decide(func(tx *catalog.Tx) { tx.Adopt(s.layers["L"]) })
+	s.decide(func(tx *catalog.Tx) { tx.NoteObject(s.layers["L"], 0) })
 	s.play("delete; confirm")
 	found, _ := s.order.Committed().Deletions(0, catalog.Bookmark{}, 10)
 	if len(found) != 2 || !strings.Contains(found[0].Why, "released") || !strings.Contains(found[1].Why, "in the bucket") {

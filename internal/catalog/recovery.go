@@ -2,32 +2,27 @@ package catalog
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A restore or a forced start takes a shard back in time, and leaves the bucket
-// and the other shards where they were. So it grants nothing and deletes nothing
-// until it is settled (I12). This file has the phases, and mend.go the work.
+// A restore, a forced start or the loss of a majority's disks takes a shard back in
+// time, and leaves the bucket and the other shards where they were. So it grants
+// nothing until it is settled, and deletes nothing until an operator says so (I12).
+// This file has the phases, and mend.go the work.
 
 const (
-	restoredPause = "restored from a backup; run tidemark fsck, and then gc resume --restored"
-	forcedPause   = "alarm: the shard was forced to start, and may have forgotten holds and snapshots"
-	orphanedPause = "alarm: layers have lost their parent, on a shard that was forced to start or restored"
+	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
+	forcedPause    = "alarm: the shard was forced to start or lost a majority of its disks, and may have forgotten holds and snapshots"
+	takenOverPause = "alarm: the shard took the bucket over from another history, and lacks that history's holds and snapshots"
+	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
 )
 
 // These say why a shard that has gone back in time will not do something yet.
 var (
-	ErrUnsettled = errors.New("the catalog was restored from a backup and is not settled; an operator must run tidemark fsck")
-	ErrSettling  = errors.New("the shard is settling after a forced start, which needs the bucket and every other shard; tidemark fsck waits for that")
-	ErrRestored  = errors.New("the catalog was restored from a backup; read docs/operations.md, and use gc resume --restored")
-)
-
-// MaxGeneration is how often a repository can be restored. Each time, serials
-// start above all that the catalogs before can have issued (I4).
-const (
-	MaxGeneration   = 90
-	generationShift = 55
+	ErrSettling = errors.New("the shard has gone back in time and is settling, which needs the bucket and every other shard; tidemark fsck waits for that")
+	ErrRestored = errors.New("the catalog was restored from a backup; read docs/operations.md, and use gc resume --restored")
 )
 
 type phase uint8
@@ -45,16 +40,15 @@ type Recovery struct {
 	Stamp uint64
 	// These count what was dropped.
 	Layers, Snapshots, Holds, Names int64
-	// Forced is false while a restore is among the causes. Only an operator settles that.
-	Forced bool
+	// Restored says that a restore is among the causes, which the resume must acknowledge.
+	Restored bool
 
-	generation int
-	phase      phase  // 0 once deletion has been resumed
-	before     uint64 // the serials from before the shard went back are below this
+	phase  phase  // 0 once deletion has been resumed
+	before uint64 // the serials from before the shard went back are below this
 }
 
 func (r *Recovery) fields(c *codec) {
-	number(c, &r.generation)
+	c.flags(&r.Restored)
 	number(c, &r.phase)
 	number(c, &r.before)
 	number(c, &r.Stamp)
@@ -77,56 +71,52 @@ func (r Recovery) UnderWay() bool { return r.phase != 0 }
 
 // Err says why the shard is unsettled, if it is.
 func (r Recovery) Err() error {
-	switch {
-	case !r.Unsettled():
-		return nil
-	case r.Forced:
+	if r.Unsettled() {
 		return ErrSettling
 	}
-	return ErrUnsettled
+	return nil
 }
 
-// WhyPaused is Paused for an operator, who must also know if grants have stopped.
-func (s *State) WhyPaused() string {
-	if s.Recovery.Unsettled() {
-		return "it is not settled, and grants nothing; " + s.Paused
-	}
-	return s.Paused
-}
-
-// EnterEra unsettles the shard, once for each forced start. The engine's count
-// of them outlives any crash, so whichever arbiter first commits does it.
+// EnterEra takes the shard back in time, once for each of the engine's eras. Their
+// count outlives any crash, so whichever arbiter first commits does it.
 func (tx *Tx) EnterEra(era uint64) {
-	k, s := in(tableEra).serial(era), tx.State
-	// Format 4 entered eras without settling, and left links that have no hold.
-	if era == 0 || tx.has(k) && s.version >= settlingFormat {
-		return
-	}
-	tx.mark(k)
-	tx.unsettle(unwalked, forcedPause)
-	s.Recovery.before, s.Reconcile.After = s.nextSerial, 0
-	if tx.shard == 0 {
-		s.lastHolder |= holderBlock - 1 // any number in its block may have been issued
-		// A silent holder may have been fenced since, and its host be running again.
-		for _, w := range tx.AllWatched() {
-			tx.remove(watchedKey(w.Number))
-		}
+	if k := in(tableEra).serial(era); era != 0 && !tx.has(k) {
+		tx.mark(k)
+		tx.goBack(forcedPause)
 	}
 }
 
-// unsettle stops grants and deletion. A restore that is under way stays the cause.
+// goBack begins a recovery, or begins it again.
+func (tx *Tx) goBack(pause string) {
+	s := tx.State
+	s.doubtHistory()
+	tx.unsettle(unwalked, pause)
+	s.Recovery.before = s.NextSerial()
+	s.Reconcile.After = 0
+	// A silent holder may have been fenced since, and its host be running again.
+	for _, w := range tx.AllWatched() {
+		tx.remove(watchedKey(w.Number))
+	}
+}
+
+// unsettle stops grants and deletion.
 func (tx *Tx) unsettle(p phase, pause string) {
-	s, r := tx.State, &tx.State.Recovery
-	r.Forced, r.phase = r.Forced || !r.UnderWay(), p
+	s := tx.State
+	s.Recovery.phase = p
 	tx.restamp()
 	// Whoever ends an earlier pause must learn of this too.
-	if s.Paused != "" {
-		pause += "; before that, " + s.Paused
+	if s.Paused == "" {
+		s.Paused = pause
+	} else if !strings.Contains(s.Paused, pause) {
+		s.Paused = pause + "; before that, " + s.Paused
 	}
-	s.Paused = pause
 }
 
-func (tx *Tx) restamp() { tx.State.Recovery.Stamp, tx.State.version = tx.newSerial(), settlingFormat }
+func (tx *Tx) restamp() { tx.State.Recovery.Stamp = tx.newSerial() }
+
+// MayWalk reports whether a recovering shard may look for its layers. It must have
+// written its record first, or the history before it could still be deleting (I15).
+func (s *State) MayWalk() bool { return s.Serving() == nil && !s.Ownership.Waiting }
 
 // NoteGoingBack takes the news that some shard has gone back in time.
 func (tx *Tx) NoteGoingBack() {
@@ -135,9 +125,9 @@ func (tx *Tx) NoteGoingBack() {
 	}
 }
 
-// Walked notes that ReportLost has been told of every missing object.
+// Walked notes that ReportMissing has been told of every missing object.
 func (tx *Tx) Walked() {
-	if r := &tx.State.Recovery; r.phase == unwalked {
+	if r := &tx.State.Recovery; r.phase == unwalked && tx.State.MayWalk() {
 		r.phase = walked
 		tx.restamp()
 	}
@@ -156,10 +146,10 @@ func (tx *Tx) EndRecovery(restoreAccepted bool) error {
 	r := &tx.State.Recovery
 	if r.Unsettled() {
 		return r.Err()
-	} else if r.phase == settled && !r.Forced && !restoreAccepted {
+	} else if r.Restored && !restoreAccepted {
 		return ErrRestored
 	}
-	*r = Recovery{Stamp: r.Stamp, generation: r.generation}
+	*r = Recovery{Stamp: r.Stamp}
 	return nil
 }
 
@@ -177,23 +167,36 @@ func (v *View) LinkHolds(after uint64, limit int) (found []LinkHold) {
 	return found
 }
 
-// PresentPin returns the pin of this shard's link to a parent, with no token if
-// it has no link. A paused shard does not say, because a VM may still be reading
-// a child that it has forgotten.
-func (tx *Tx) PresentPin(parent ids.Layer) (pin LinkPin, says bool) {
-	link, _ := tx.linkTo(parent)
-	return LinkPin{parent, link.token}, tx.State.Paused == ""
+// PresentPin says what has become of a pin that this shard once made. It returns the
+// pin of the shard's link to that parent, with no token if there is no link. It
+// returns the pin itself if the hold must stay: while a dying link waits for its
+// children's deletion, and while the shard is paused, because a VM may then still be
+// reading a child that it has forgotten.
+//
+// Any other answer releases the hold, so it counts as a deletion (I15).
+func (tx *Tx) PresentPin(old LinkPin) LinkPin {
+	if tx.State.WhyPaused() != "" || tx.count(dyingToKey(old.Parent), 1) > 0 {
+		return old
+	}
+	present, _ := tx.LinkTo(old.Parent)
+	return present
 }
+
+// NewPlace returns a place that only a later write of the record can cover.
+func (tx *Tx) NewPlace() uint64 { return tx.newSerial() }
 
 // Supersede releases a link's hold if its shard has no such link, or if the link
 // has a hold under another token. Nothing else would ever release it (I10).
 func (tx *Tx) Supersede(old LinkHold, present LinkPin) {
+	if present.Token == old.Token {
+		return
+	}
 	if present.Token != (ids.Token{}) {
 		if hold, err := tx.PinForLink(present); err != nil || hold.Released || hold.ID == old.ID {
 			return
 		}
 	}
-	tx.ReleaseLink(old.ID)
+	tx.ReleaseLink(old.ID, 0)
 }
 
 // Holding lists the holders that have holds here.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -52,6 +53,7 @@ type script struct {
 	snapshots map[string]ids.Snapshot
 	proposals []catalog.Proposal
 	doomed    []catalog.Doomed
+	covered   catalog.Covered
 	steps
 }
 
@@ -78,6 +80,7 @@ func (s *script) begin() {
 	if s.order, err = arbiter.Begin(s.t.Context(), s.rows, arbiter.Settings{Clock: s, TokenWindow: time.Hour}); err != nil {
 		s.t.Fatal(err)
 	}
+	s.decide(catalogtest.Own)
 }
 
 func (s *script) decide(f func(*catalog.Tx)) {
@@ -115,8 +118,11 @@ func (s *script) run(words []string) (out string) {
 	case "propose": // reads the queue, as the collector does before it asks for a turn
 		s.proposals = view.Proposals(catalog.From(0), math.MaxInt)
 		return fmt.Sprint(len(s.proposals), " proposed")
-	case "delete": // reads the delete queue
-		s.doomed = view.Doomed(catalog.From(0), math.MaxInt)
+	case "delete", "delete-unrecorded": // reads the delete queue, after a write of the record or without
+		if words[0] == "delete" {
+			s.decide(func(tx *catalog.Tx) { s.covered = catalogtest.Cover(tx) })
+		}
+		s.doomed = view.Doomed(s.covered, catalog.From(0), math.MaxInt).Doomed
 		var names []string
 		for _, d := range s.doomed {
 			names = append(names, s.name(d.Layer()))
@@ -221,7 +227,7 @@ func (s *script) command(tx *catalog.Tx, words []string) (string, error) {
 	case "confirm":
 		tx.Confirm(s.doomed)
 	case "adopt":
-		tx.Adopt(s.layers[words[1]])
+		tx.NoteObject(s.layers[words[1]], 0)
 	case "fence":
 		_, err := tx.Fence(s.holder, "")
 		return "ok", err

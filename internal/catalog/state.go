@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,10 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// formatVersion changes whenever an older binary would misread the rows.
-// This one reads every format from oldestFormat on. Only a shard that takes part
-// in settling needs settlingFormat, so the others can still go back a version.
-const oldestFormat, formatVersion, settlingFormat = 3, 4, 5
+// formatVersion changes whenever an older binary would misread the rows. Formats
+// up to 5 had no ownership records, were never released, and cannot be upgraded.
+const formatVersion = 6
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -20,14 +20,16 @@ type State struct {
 	Secret  string // signs holder IDs
 	Shards  int    // exact on shard 0, and a lower bound elsewhere
 	Horizon int64  // Unix milliseconds; see token.go
-	Paused  string // why nothing may be condemned or deleted
+	Paused  string // why deletion is stopped until an operator resumes it; see WhyPaused
 
 	Mark, Reconcile Pass
 	Counts          Counts
 	Recovery        Recovery
+	Ownership       Ownership
+	Losses          Losses
 
 	version     int
-	nextSerial  uint64
+	serials     serials
 	lastHolder  uint32
 	expiredTo   ids.Token // records below this were dropped, unless their thing lived
 	forgottenTo uint64    // no tombstone is due before this horizon
@@ -57,20 +59,18 @@ type Counts struct {
 	Snapshots, Holds, Links     int64
 }
 
-func (s *State) readable() bool { return oldestFormat <= s.version && s.version <= settlingFormat }
-
 func (s *State) fields(c *codec) {
 	number(c, &s.version)
-	recovered := s.Recovery != Recovery{}
-	if c.flags(&s.Ready, &recovered, &s.Recovery.Forced); recovered {
-		s.Recovery.fields(c)
-	}
+	c.flags(&s.Ready)
+	s.Recovery.fields(c)
+	s.Ownership.fields(c)
+	s.Losses.fields(c)
+	s.serials.fields(c)
 	c.text(&s.Secret)
 	c.text(&s.fingerprintKey)
 	number(c, &s.Shards)
 	number(c, &s.Horizon)
 	c.text(&s.Paused)
-	number(c, &s.nextSerial)
 	number(c, &s.lastHolder)
 	c.fixed(s.expiredTo[:])
 	number(c, &s.forgottenTo)
@@ -88,31 +88,32 @@ func (s *State) fields(c *codec) {
 }
 
 // Load reads the state for an arbiter that has just taken an epoch.
-func Load(rows engine.Reader, now int64) (State, error) {
+func Load(rows engine.Reader) (State, error) {
 	v := NewView(0, rows)
 	s := v.State()
 	if v.err != nil {
 		return State{}, v.err
 	}
-	if s.Recovery.Unsettled() && s.version < settlingFormat {
-		return State{}, errors.New("an older version began to restore this catalog; let it finish with tidemark fsck, or restore again")
-	}
-	s.version = max(s.version, formatVersion)
-
-	// The counter alone keeps serials unique. Starting above the clock too
-	// keeps object keys unique even after an operator accepts a loss of
-	// commits, which takes the counter back (I4).
-	const serialsPerMilli, latestMilli = 4096, 1 << 48
-	s.nextSerial = max(s.nextSerial, 1, uint64(s.Recovery.generation)<<generationShift+uint64(min(max(now, 0), latestMilli))*serialsPerMilli)
-	s.pace, s.memo = pace{firstHorizon: s.Horizon}, &memo{began: s.nextSerial, loads: map[ids.Shard]heardLoad{}}
+	s.version = formatVersion
+	s.serials.next = max(s.serials.next, 1)
+	s.pace = pace{firstHorizon: s.Horizon}
+	s.memo = &memo{began: s.serials.next, loads: map[ids.Shard]heardLoad{}}
 	return s, nil
 }
 
 // Save adds the state to a batch.
 func (s *State) Save(batch *engine.Batch) { batch.Add(engine.Put, in(tableState), encode(s)) }
 
-// NextSerial returns a bound above every serial issued so far.
-func (s *State) NextSerial() uint64 { return s.nextSerial }
+// WhyPaused says why nothing may be condemned or deleted, or returns "".
+func (s *State) WhyPaused() string {
+	switch {
+	case s.Ownership.Foreign:
+		return "another history of this shard owns the bucket"
+	case s.Recovery.Unsettled():
+		return "it is not settled, and grants nothing; " + s.Paused
+	}
+	return cmp.Or(s.Paused, s.Losses.alarm())
+}
 
 // ErrFormat means that the rows were written in a format that this binary does not read.
 var ErrFormat = errors.New("unreadable format")
@@ -123,10 +124,19 @@ func (v *View) State() (s State) {
 	if !found {
 		return s
 	}
-	if ok := decode(data, &s); !s.readable() {
-		v.fail(fmt.Errorf("%w: the catalog has format %d and this binary reads format %d; run the version that wrote it", ErrFormat, s.version, settlingFormat))
-	} else if !ok {
-		v.damaged(in(tableState))
-	}
+	v.fail(s.decode(data))
 	return s
+}
+
+func (s *State) decode(data []byte) error {
+	intact := decode(data, s)
+	switch {
+	case s.version > formatVersion:
+		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.version, formatVersion)
+	case s.version < formatVersion:
+		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded; start a new repository in an empty bucket", ErrFormat, s.version)
+	case !intact:
+		return errors.New("the row with the shard's state is damaged")
+	}
+	return nil
 }

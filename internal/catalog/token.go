@@ -83,6 +83,9 @@ const futureSlack = 5 * 60 * 1000
 // leaves the token undecided.
 func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 	var rec record
+	if err := tx.State.Serving(); err != nil {
+		return rec, err
+	}
 	// Not even a replay, since its hold or snapshot may be about to be dropped (I12).
 	if err := tx.State.Recovery.Err(); err != nil && req.Holder.Number != linkHolder {
 		return rec, err
@@ -148,9 +151,6 @@ func (tx *Tx) latest() int64 {
 // agree has passed.
 func (tx *Tx) AdvanceHorizon() {
 	s, p, env := tx.State, &tx.State.pace, tx.env
-	if !s.Recovery.Walked() { // the walk takes it for a time before the lost commits
-		return
-	}
 	allowed := s.Horizon + env.Uptime - p.advancedAt
 	p.advancedAt = env.Uptime
 	if env.Uptime-p.watchedFrom >= env.Window {

@@ -50,11 +50,5 @@ func (tx *Tx) mark(k key)       { tx.writes.Put(k, nil) }
 func (tx *Tx) remove(k key)     { tx.writes.Delete(k) }
 func (tx *Tx) putLayer(l Layer) { tx.put(layerKey(l.ID.Serial), &l) }
 
-// newSerial never repeats itself, so neither does an ID or an object key (I4).
-func (tx *Tx) newSerial() uint64 {
-	tx.State.nextSerial++
-	return tx.State.nextSerial - 1
-}
-
 // Now returns the wall clock, in Unix milliseconds.
 func (tx *Tx) Now() int64 { return tx.env.Now }

@@ -66,7 +66,7 @@ func (tx *Tx) NotFenced(holder uint32, why string) {
 // Fenceable returns a holder if the fence agent may be run for it. It must be
 // a suspect, and its host must have no other life that the agent would end too.
 func (tx *Tx) Fenceable(holder uint32) (Holder, bool) {
-	if w, _ := tx.Watched(holder); w.SuspectSince == 0 {
+	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
 		return Holder{}, false
 	}
 	h := tx.holder(holder)

@@ -9,7 +9,7 @@ import (
 )
 
 // Brake returns the chore that turns the engine's alarm, which is only in memory,
-// into a pause. It is not among Chores, because it must not wait for the bucket.
+// into a pause.
 func (c *Collector) Brake() chore.Chore {
 	return chore.Chore{Name: "heed alarms", Step: func(ctx context.Context) (time.Duration, error) {
 		if c.Trouble() == nil {

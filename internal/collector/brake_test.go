@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -31,13 +32,30 @@ type littered struct {
 
 var stray = ids.Layer{Serial: 1}
 
-func (*littered) List(context.Context, ids.Layer, int) ([]store.Listed, bool, error) {
-	return []store.Listed{{ID: stray}}, false, nil
+func (*littered) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	if from[0].After.Serial < stray.Serial {
+		pages[0].Listed = []store.Listed{{ID: stray}}
+	}
+	return pages
 }
 
 func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true, nil }
 
-func (*littered) Verify(context.Context, []catalog.Layer) (catalog.Verdicts, error) { return nil, nil }
+func (*littered) Present(context.Context, []catalog.Layer) (catalog.Verdicts, error) { return nil, nil }
+
+// A promptOwner writes the record whenever it is asked what that covers.
+type promptOwner struct {
+	t       *testing.T
+	arbiter arbiter.Arbiter
+}
+
+func (promptOwner) Ask() {}
+
+func (o promptOwner) Covered() (covered catalog.Covered) {
+	must(o.t, o.arbiter.Do(o.t.Context(), arbiter.Grant, func(tx *catalog.Tx) { covered = catalogtest.Cover(tx) }))
+	return covered
+}
 
 // withGarbage returns a collector that has a layer proposed.
 func withGarbage(t *testing.T, trouble error) *Collector {
@@ -45,8 +63,12 @@ func withGarbage(t *testing.T, trouble error) *Collector {
 	must(t, err)
 	loop := arbiter.NewLoop(order)
 	go loop.Run(t.Context())
-	c := &Collector{Arbiter: loop, Store: &littered{}, Sizes: DefaultSizes, Log: slog.New(slog.DiscardHandler), Trouble: func() error { return trouble }}
+	c := &Collector{
+		Arbiter: loop, Store: &littered{}, Owner: promptOwner{t, loop}, Clock: &clock.System{},
+		Sizes: DefaultSizes, Log: slog.New(slog.DiscardHandler), Trouble: func() error { return trouble },
+	}
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
+		catalogtest.Own(tx)
 		tx.Found("secret", 1)
 		tx.AdvanceHorizon()
 		_, err = tx.LoadFiller(catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]catalog.Filler, 1), catalog.LinkAnswer{})
@@ -67,7 +89,7 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 			t.Errorf("after %s, the pause is %q", name, paused)
 		}
 		must(t, c.do(t.Context(), (*catalog.Tx).Resume))
-		if len(c.Arbiter.Committed().Doomed(catalog.From(0), 1)) > 0 {
+		if len(c.Arbiter.Committed().Doomed(c.Owner.Covered(), catalog.From(0), 1).Doomed) > 0 {
 			t.Errorf("%s has condemned a layer", name)
 		}
 	}
@@ -82,10 +104,10 @@ func TestOnlyALayerThatIsStillSealedRaisesTheAlarm(t *testing.T) {
 		if condemned {
 			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(catalog.From(0), 1)) }))
 		}
-		lost, err := (&walk{Collector: c}).confirmLost(t.Context(), read)
-		must(t, err)
-		if paused := view.State().Paused != ""; paused == condemned || paused != (len(lost) == 1) {
-			t.Errorf("condemned is %v and paused is %v, with %v lost", condemned, paused, lost)
+		must(t, c.reportMissing(t.Context(), read, catalog.Verdicts{read[0].ID: false}))
+		state := view.State()
+		if paused := state.WhyPaused() != ""; paused == condemned || paused != (state.Losses.Alarms == 1) {
+			t.Errorf("condemned is %v and paused is %v, with %+v", condemned, paused, state.Losses)
 		}
 	}
 }

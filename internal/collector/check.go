@@ -1,12 +1,17 @@
 package collector
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // Check compares the shard's rows with each other and with the bucket.
@@ -21,29 +26,64 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	return report, nil
 }
 
+// maxFailures is how many pages in a row may fail before a check gives up. The store
+// has already repeated each failed request, with pauses.
+const maxFailures = 20
+
 func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse) error {
-	view := c.Arbiter.Committed()
-	state := view.State()
-	if view.Err() != nil {
-		return view.Err()
-	}
-	for w := newWalk(c, 0, state); ctx.Err() == nil; {
-		page, err := w.next(ctx)
+	// A layer that is found again must not be reported, nor go on refusing pins.
+	for after := (ids.Layer{}); ; {
+		next, err := c.recheck(ctx, after)
 		if err != nil {
 			return err
 		}
+		if next == (ids.Layer{}) {
+			break
+		}
+		after = next
+	}
+	view := c.Arbiter.Committed()
+	state := view.State()
+	if err := cmp.Or(view.Err(), state.Serving()); err != nil {
+		return err
+	}
+	failures := 0
+	for w := newWalk(c, 0, state); ctx.Err() == nil; {
+		page, err := w.next(ctx)
+		if err != nil {
+			failures++
+			if failures == maxFailures || errors.Is(err, arbiter.ErrEnded) {
+				return err
+			}
+			continue
+		}
+		failures = 0
 		report.Layers += int64(page.layers)
 		report.Filler += int64(page.filler)
 		report.Objects += int64(page.objects)
-		report.Strays += int64(len(page.strays))
-		for _, id := range page.lost {
-			note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
-		}
+		report.Strays += int64(page.strays)
+		report.Unaccounted += int64(page.unaccounted)
 		if page.last {
-			return nil
+			return c.noteMissing(report)
 		}
 	}
 	return ctx.Err()
+}
+
+// noteMissing reports every layer that is known to be missing, however it was found.
+func (c *Collector) noteMissing(report *api.CheckResponse) error {
+	view := c.Arbiter.Committed()
+	for missing := view.MissingLayers(ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
+		for _, id := range missing {
+			if id.Shard == c.Shard {
+				note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
+			} else {
+				note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))
+			}
+		}
+		missing = view.MissingLayers(missing[len(missing)-1], c.Sizes.Page)
+	}
+	return view.Err()
 }
 
 func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) error {
@@ -94,7 +134,12 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
 			FullMarks: s.Mark.Finished, LastMarkMs: s.Mark.LastMillis, MarkedLayers: s.Mark.Seen,
+			Losses: &api.Losses{
+				MissingLayers: s.Losses.Missing + s.Losses.Alarms, FoundBefore: s.NextSerial(),
+				UnaccountedObjects: s.Losses.Unaccounted, UnaccountedBytes: s.Losses.UnaccountedBytes,
+			},
 		}
+		status.Problems = problems(status.Losses)
 		if backlog.OldestCondemned != 0 {
 			status.OldestCondemnedMs = max(tx.Now()-backlog.OldestCondemned, 0)
 		}
@@ -103,4 +148,22 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		}
 		return status, nil
 	})
+}
+
+func problems(l *api.Losses) (found []*api.Problem) {
+	if l.MissingLayers > 0 {
+		found = append(found, &api.Problem{
+			Kind:   "missing_layers",
+			What:   fmt.Sprintf("sealed layers are missing or damaged (%d of them)", l.MissingLayers),
+			Advice: "tidemark fsck names them; put their objects back, or give them up with tidemark gc accept-loss",
+		})
+	}
+	if l.UnaccountedObjects > 0 {
+		found = append(found, &api.Problem{
+			Kind:   "unaccounted_objects",
+			What:   fmt.Sprintf("the bucket has layers that this catalog never issued (%d of them, with %s)", l.UnaccountedObjects, humanize.IBytes(uint64(l.UnaccountedBytes))),
+			Advice: "they are from lost commits or from a copy of the cluster, and stay until tidemark gc accept-loss",
+		})
+	}
+	return found
 }

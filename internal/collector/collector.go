@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -21,9 +22,17 @@ import (
 // Store is the part of store.Layers that the collector uses.
 type Store interface {
 	Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error)
-	List(ctx context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, err error)
+	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
-	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+}
+
+// An Owner keeps the shard's ownership record, as package ownership does.
+type Owner interface {
+	// Covered returns the proof of the latest write.
+	Covered() catalog.Covered
+	// Ask has the record written soon.
+	Ask()
 }
 
 // Sizes bound each step of the collector's work.
@@ -40,7 +49,9 @@ type Collector struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
+	Owner   Owner
 	Peers   api.PeerServiceClient
+	Clock   clock.Clock
 	Config  config.Collector
 	Sizes   Sizes
 	Log     *slog.Logger
@@ -63,13 +74,15 @@ const (
 
 // Chores returns the collector's work. It is called once.
 func (c *Collector) Chores() []chore.Chore {
-	s := &sweep{Collector: c, proposed: chore.NewBell(), condemned: chore.NewBell()}
+	s := &sweep{Collector: c, condemned: chore.NewBell()}
 	chores := []chore.Chore{
 		{Name: "mark", Step: (&mark{Collector: c}).step},
-		{Name: "condemn", Step: s.condemn, Bell: s.proposed},
+		{Name: "condemn", Step: s.condemn},
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
+		{Name: "look for every layer", Step: (&lookForLayers{Collector: c}).step},
+		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},
 		{Name: "settle forwards", Step: (&settle{Collector: c}).step},

@@ -24,21 +24,24 @@ type unlink struct {
 
 func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	view := u.Arbiter.Committed()
-	links := view.DyingLinks(catalog.From(u.after), u.Sizes.Batch)
-	if len(links) == 0 || view.Err() != nil {
+	page := view.DyingLinks(u.Owner.Covered(), catalog.From(u.after), u.Sizes.Batch)
+	if page.Uncovered {
+		u.Owner.Ask()
+	}
+	if page.Last == 0 {
 		maps.DeleteFunc(u.failedAt, func(shard ids.Shard, _ uint64) bool { return !slices.Contains(u.down, shard) })
 		u.after, u.down = 0, nil
 		return 4 * pollRest, view.Err()
 	}
-	u.after = links[len(links)-1].Place()
+	u.after = page.Last
 	var gone []catalog.DyingLink
 	var failed error
-	for _, link := range links {
+	for _, link := range page.Links {
 		// A shard that is down must not hold up the links to the others.
 		if slices.Contains(u.down, link.Parent.Shard) || link.Place() <= u.failedAt[link.Parent.Shard] {
 			continue
 		}
-		if err := u.release(ctx, link.LinkPin); err != nil {
+		if err := u.release(ctx, link); err != nil {
 			failed = err
 			u.noteFailure(link, err)
 			continue
@@ -66,11 +69,12 @@ func (u *unlink) noteFailure(link catalog.DyingLink, err error) {
 
 // release repeats a link's pin, and releases the hold if there is one. After
 // that, no late copy of the pin can be granted (I10).
-func (u *unlink) release(ctx context.Context, pin catalog.LinkPin) error {
+func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
 	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
 	switch api.ReasonOf(err) {
 	case "":
-		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+		age := u.Clock.Wall().UnixMilli() - pin.Since()
+		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: pinned.Hold.Id, GarbageMs: age})
 	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed: // the last only after a restore or a forced start
 		return nil
 	}

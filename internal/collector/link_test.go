@@ -36,7 +36,9 @@ func TestLinksThatKeepFailingDoNotBlockTheRest(t *testing.T) {
 			must(t, c.do(t.Context(), func(tx *catalog.Tx) { abandonLink(tx, parent) }))
 		}
 		u := &unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}
-		dying := func() int { return len(c.Arbiter.Committed().DyingLinks(catalog.From(0), 2*links)) }
+		dying := func() int {
+			return len(c.Arbiter.Committed().DyingLinks(c.Owner.Covered(), catalog.From(0), 2*links).Links)
+		}
 		if dying() != links {
 			t.Fatalf("%d links are dying at the start", dying())
 		}

@@ -1,10 +1,13 @@
 package collector
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/chore"
 )
@@ -12,15 +15,17 @@ import (
 // deleteTimeout frees a sweeper whose batch gets no reply.
 const deleteTimeout = 15 * time.Second
 
-// sweep takes a layer from proposed to deleted. Each step up a chain rings
-// the next, so a deep chain goes as fast as commits and DELETEs allow.
+// sweep takes a layer from proposed to deleted. A dead chain is condemned from its
+// leaf upwards, waits once for the ownership record, and is then deleted in the same
+// order, as fast as commits and DELETEs allow.
 type sweep struct {
 	*Collector
-	proposed, condemned chore.Bell
-	checked             uint64 // the last place in the queue of proposals
+	condemned chore.Bell
+	checked   uint64 // the last place in the queue of proposals
 
-	mu    sync.Mutex
-	taken uint64 // the last place in the delete queue that a sweeper has taken
+	mu      sync.Mutex
+	taken   uint64           // the last place in the delete queue that a sweeper has taken
+	deleted []catalog.Doomed // layers whose parents may be waiting for a sweeper
 
 	again catalog.Span // what deleteAgain has left of its pass
 	aged  uint64       // taken, as it was when that pass began
@@ -32,32 +37,39 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	if len(proposals) == 0 || view.Err() != nil {
 		return pollRest, view.Err()
 	}
-	done, err := s.ask(ctx, func(tx *catalog.Tx) bool {
+	type outcome struct{ done, proposedParents bool }
+	result, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (outcome, error) {
 		s.heed(tx)
-		return tx.Condemn(proposals)
+		before := tx.State.NextSerial()
+		done := tx.Condemn(proposals)
+		return outcome{done, tx.State.NextSerial() > before}, nil
 	})
-	if !done {
+	if !result.done {
 		return slowRest, err
 	}
 	s.checked = proposals[len(proposals)-1].Place()
 	s.condemned.Ring()
-	return restUnless(len(proposals) == s.Sizes.Batch, pollRest), nil
+	return restUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollRest), nil
 }
 
 // deleteNext gives each entry of the delete queue its first try.
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	s.mu.Lock()
-	doomed := view.Doomed(catalog.From(s.taken), s.Sizes.Batch)
-	if len(doomed) > 0 {
-		s.taken = doomed[len(doomed)-1].Place()
+	doomed, page := s.take(view)
+	if page.Uncovered {
+		s.Owner.Ask()
 	}
-	s.mu.Unlock()
-	if len(doomed) == 0 {
+	switch {
+	case len(doomed) > 0:
+	case page.Last != 0:
+		return 0, nil // they all wait for their children
+	case page.Uncovered:
+		return pollRest, nil
+	default:
 		return slowRest, view.Err()
 	}
-	if len(doomed) == s.Sizes.Batch {
-		s.condemned.Ring() // there is work for another sweeper
+	if page.Last != 0 && !page.Uncovered {
+		s.condemned.Ring() // there may be work for another sweeper
 	}
 	// A lost reply would cost each layer of a deep chain seconds in deleteAgain.
 	if s.delete(ctx, doomed) == nil {
@@ -66,19 +78,44 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	return 0, s.delete(ctx, doomed)
 }
 
+// take returns the parents of the layers that have just been deleted, and then the
+// next entries of the queue.
+func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
+	covered := s.Owner.Covered()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	children := s.deleted[:min(len(s.deleted), s.Sizes.Batch)]
+	s.deleted = s.deleted[len(children):]
+	doomed := view.DoomedParents(covered, children)
+	page := view.Doomed(covered, catalog.From(s.taken), s.Sizes.Batch)
+	s.taken = max(s.taken, page.Last)
+	if len(s.deleted) > 0 {
+		s.condemned.Ring()
+	}
+	// Siblings name the same parent, and a batch that repeats a key can crash Ceph's gateway.
+	doomed = append(doomed, page.Doomed...)
+	slices.SortFunc(doomed, func(a, b catalog.Doomed) int { return cmp.Compare(a.Place(), b.Place()) })
+	return slices.CompactFunc(doomed, func(a, b catalog.Doomed) bool { return a.Place() == b.Place() }), page
+}
+
 // deleteAgain goes over the entries that are still there a while after they
 // were taken. A key that keeps failing is thus out of everyone else's way.
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	doomed := view.Doomed(s.again, s.Sizes.Batch)
-	if len(doomed) == 0 {
+	page := view.Doomed(s.Owner.Covered(), s.again, s.Sizes.Batch)
+	if page.Last == 0 {
 		s.mu.Lock()
-		s.again, s.aged = catalog.Span{Through: s.aged}, s.taken
+		s.again = catalog.Span{Through: s.aged}
+		s.aged = s.taken
 		s.mu.Unlock()
 		return slowRest, view.Err()
 	}
-	s.again.After = doomed[len(doomed)-1].Place()
-	return 0, s.delete(ctx, doomed)
+	s.again.After = page.Last
+	if len(page.Doomed) == 0 {
+		return 0, nil
+	}
+	defer s.condemned.Ring() // for their parents
+	return 0, s.delete(ctx, page.Doomed)
 }
 
 // delete fails only if the whole batch does, so that one bad key cannot make
@@ -93,6 +130,11 @@ func (s *sweep) delete(ctx context.Context, doomed []catalog.Doomed) error {
 	if len(gone) == 0 {
 		return err
 	}
-	defer s.proposed.Ring()
-	return s.do(ctx, func(tx *catalog.Tx) { tx.Confirm(gone) })
+	if err := s.do(ctx, func(tx *catalog.Tx) { tx.Confirm(gone) }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deleted = append(s.deleted, gone...)
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -17,14 +18,22 @@ import (
 // listing may be cut short, so a difference is only a reason to ask again.
 type walk struct {
 	*Collector
-	after, through uint64
-	doubtFrom      int64 // objects that were written from then on are verified one by one
-	ignoreStrays   bool
-	spreads        [ids.Spreads]struct {
+	after uint64
+	// The serials from skipFrom to skipTo are those that the shard was yet to issue
+	// from its block, which the walk could chase for ever. Any beyond them are of
+	// later blocks, and perhaps of another history.
+	skipFrom, skipTo uint64
+	spreads          [ids.Spreads]struct {
 		listed []store.Listed
 		ended  bool
 	}
 }
+
+// lastSerial is above every serial.
+const lastSerial = math.MaxInt64
+
+// refillBelow makes the listings that will soon run out be refilled together.
+const refillBelow = 500
 
 // maxRowless is how many objects with no row a page may have. Each costs a
 // request, and a page that runs out of time starts again.
@@ -33,24 +42,17 @@ const maxRowless = 128
 // findings are those of one page.
 type findings struct {
 	layers, filler, objects int
-	strays                  []ids.Layer
-	lost                    []ids.Layer // the alarm has been raised for these
+	strays, unaccounted     int
 	last                    bool
 }
 
-// newWalk leaves out the layers that are yet to come, which it could chase for ever.
 func newWalk(c *Collector, after uint64, state catalog.State) *walk {
-	w := &walk{Collector: c, after: after, through: max(state.NextSerial(), 1) - 1, doubtFrom: math.MaxInt64}
-	if !state.Recovery.Walked() {
-		// In the lost commits a layer may have been deleted, and a late PUT have put other bytes there.
-		w.doubtFrom = state.Horizon
-		w.ignoreStrays = true // grants are waiting, and a paused shard adopts none
-	}
-	return w
+	return &walk{Collector: c, after: after, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock()}
 }
 
 // next compares the next page. After an error it can be called again.
 func (w *walk) next(ctx context.Context) (findings, error) {
+	w.skip()
 	bound, err := w.list(ctx)
 	if err != nil {
 		return findings{}, err
@@ -64,9 +66,7 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 		bound = min(bound, last)
 	}
 	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State == catalog.Deleted })
-	if !w.ignoreStrays {
-		bound = w.shorten(bound, layers)
-	}
+	bound = w.shorten(bound, layers)
 	objects := map[uint64]store.Listed{}
 	var used [ids.Spreads]int
 	for i, spread := range w.spreads {
@@ -82,8 +82,21 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	for i := range w.spreads {
 		w.spreads[i].listed = w.spreads[i].listed[used[i]:]
 	}
-	w.after, found.last = bound, bound == w.through
+	w.after = bound
+	found.last = bound == lastSerial
 	return found, nil
+}
+
+// skip passes over the serials that were yet to be issued, once the walk has come to them.
+func (w *walk) skip() {
+	if w.after+1 < w.skipFrom || w.after >= w.skipTo {
+		return
+	}
+	w.after = w.skipTo
+	for i := range w.spreads {
+		s := &w.spreads[i]
+		s.listed = slices.DeleteFunc(s.listed, func(o store.Listed) bool { return o.ID.Serial <= w.skipTo })
+	}
 }
 
 // shorten ends a page early if it has too many objects that none of its layers has.
@@ -110,21 +123,51 @@ func (w *walk) shorten(bound uint64, layers []catalog.Layer) uint64 {
 
 // list refills the listings, and returns the serial that all have reached.
 func (w *walk) list(ctx context.Context) (uint64, error) {
-	bound := w.through
-	for i := range w.spreads {
-		s := &w.spreads[i]
-		if len(s.listed) == 0 && !s.ended {
-			listed, more, err := w.Store.List(ctx, ids.Layer{Shard: w.Shard, Serial: w.after}, i)
-			if err != nil {
-				return 0, err
-			}
-			s.listed, s.ended = listed, !more || len(listed) == 0
-		}
+	if err := w.refill(ctx); err != nil {
+		return 0, err
+	}
+	bound := uint64(lastSerial)
+	if w.after+1 < w.skipFrom {
+		bound = w.skipFrom - 1
+	}
+	for _, s := range w.spreads {
 		if !s.ended {
 			bound = min(bound, s.listed[len(s.listed)-1].ID.Serial)
 		}
 	}
 	return bound, nil
+}
+
+// refill lists the spreads side by side, if any has run out. It keeps the pages that
+// it got even if others failed.
+func (w *walk) refill(ctx context.Context) error {
+	var from []store.Cursor
+	runOut := false
+	for i, s := range w.spreads {
+		if s.ended || len(s.listed) >= refillBelow {
+			continue
+		}
+		after := ids.Layer{Shard: w.Shard, Serial: w.after}
+		if len(s.listed) > 0 {
+			after = s.listed[len(s.listed)-1].ID
+		}
+		from = append(from, store.Cursor{After: after, Spread: i})
+		runOut = runOut || len(s.listed) == 0
+	}
+	if !runOut {
+		return nil
+	}
+	var failed error
+	for i, page := range w.Store.ListEach(ctx, from) {
+		if page.Err != nil {
+			failed = page.Err
+			continue
+		}
+		s := &w.spreads[from[i].Spread]
+		s.listed = append(s.listed, page.Listed...)
+		s.ended = !page.More || len(page.Listed) == 0
+	}
+	return failed
 }
 
 // compare takes the layers and the objects in one range of serials.
@@ -136,49 +179,59 @@ func (w *walk) compare(ctx context.Context, layers []catalog.Layer, objects map[
 		delete(objects, l.ID.Serial)
 		if l.Filler {
 			found.filler++
-		} else if l.State == catalog.Sealed && (!listed || o.Size != l.Spec.Size || o.Written >= w.doubtFrom) {
+		} else if l.State == catalog.Sealed && (!listed || o.Size != l.Spec.Size) {
 			doubtful = append(doubtful, l)
 		}
 	}
-	if w.ignoreStrays {
-		clear(objects)
+	if err := w.noteRowless(ctx, objects, &found); err != nil {
+		return found, err
 	}
-	for _, serial := range slices.Sorted(maps.Keys(objects)) {
-		// Most of these were simply deleted after they were listed.
-		id := ids.Layer{Shard: w.Shard, Serial: serial}
-		if exists, err := w.Store.Exists(ctx, id); err != nil {
-			return found, err
-		} else if exists {
-			found.strays = append(found.strays, id)
-		}
-	}
-	for some := range slices.Chunk(doubtful, catalog.MaxDepth) {
-		lost, err := w.confirmLost(ctx, some)
+	for some := range slices.Chunk(doubtful, lookAtOnce) {
+		verdicts, err := w.Store.Present(ctx, some)
 		if err != nil {
 			return found, err
 		}
-		found.lost = append(found.lost, lost...)
+		if err := w.reportMissing(ctx, some, verdicts); err != nil {
+			return found, err
+		}
 	}
 	return found, nil
 }
 
-// confirmLost takes layers that were seen sealed. One is lost if the store
-// then denies it, and the arbiter then still has it as sealed.
-func (w *walk) confirmLost(ctx context.Context, layers []catalog.Layer) (lost []ids.Layer, err error) {
-	verdicts, err := w.Store.Verify(ctx, layers)
-	if err != nil {
-		return nil, err
-	}
-	for _, l := range layers {
-		if verdicts[l.ID] {
+// noteRowless tells the arbiter of the objects that had no row.
+func (w *walk) noteRowless(ctx context.Context, objects map[uint64]store.Listed, found *findings) error {
+	var rowless []store.Listed
+	view := w.Arbiter.Committed()
+	for _, serial := range slices.Sorted(maps.Keys(objects)) {
+		o := objects[serial]
+		if view.Unaccounted(o.ID) {
+			found.unaccounted++
 			continue
 		}
-		if sure, err := w.ask(ctx, func(tx *catalog.Tx) bool { return tx.ReportLost(l.ID) }); err != nil {
-			return nil, err
-		} else if sure {
-			w.Log.Error("alarm: a sealed layer has lost its object; deletion on this shard is paused", "layer", l.ID)
-			lost = append(lost, l.ID)
+		// Most of these were simply deleted after they were listed.
+		exists, err := w.Store.Exists(ctx, o.ID)
+		if err != nil {
+			return err
+		}
+		if exists {
+			rowless = append(rowless, o)
 		}
 	}
-	return lost, nil
+	for some := range slices.Chunk(rowless, w.Sizes.Batch) {
+		unaccounted, err := arbiter.Decide(ctx, w.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {
+			w.heed(tx)
+			for _, o := range some {
+				if tx.NoteObject(o.ID, o.Size) {
+					count++
+				}
+			}
+			return count, nil
+		})
+		if err != nil {
+			return err
+		}
+		found.unaccounted += unaccounted
+		found.strays += len(some) - unaccounted
+	}
+	return view.Err()
 }

@@ -4,41 +4,28 @@ import (
 	"context"
 	"testing"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// The listing has the right size, and the store denies the checksum.
-func TestTheFirstWalkAfterAForcedStartVerifiesNewObjects(t *testing.T) {
-	for written, wantDropped := range map[int64]int64{-1: 0, 1: 1} { // after the horizon
-		c := withGarbage(t, nil)
-		must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.EnterEra(1) }))
-		view := c.Arbiter.Committed()
-		state := view.State()
-		layers, _ := view.Layers(0, 1)
-		layers[0].Filler = false
-		id := layers[0].ID
-		objects := map[uint64]store.Listed{id.Serial: {ID: id, Written: state.Horizon + written}}
-		_, err := newWalk(c, 0, state).compare(t.Context(), layers, objects)
-		must(t, err)
-		if dropped := view.State().Recovery.Layers; dropped != wantDropped {
-			t.Errorf("written %d ms after the horizon, %d layers were dropped", written, dropped)
-		}
-	}
-}
-
-// A strewn store has only strays, and counts the questions about them.
+// A strewn store has only objects that no row knows, and counts the questions about them.
 type strewn struct {
 	littered
-	strays, asked int
+	serials []uint64
+	asked   int
 }
 
-func (s *strewn) List(_ context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, _ error) {
-	for serial := after.Serial + 1; spread == 0 && serial <= uint64(s.strays); serial++ {
-		listed = append(listed, store.Listed{ID: ids.Layer{Serial: serial}})
+func (s *strewn) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	for _, serial := range s.serials {
+		if from[0].Spread == 0 && serial > from[0].After.Serial {
+			pages[0].Listed = append(pages[0].Listed, store.Listed{ID: ids.Layer{Serial: serial}, Size: 10})
+		}
 	}
-	return listed, false, nil
+	return pages
 }
 
 func (s *strewn) Exists(context.Context, ids.Layer) (bool, error) {
@@ -46,28 +33,67 @@ func (s *strewn) Exists(context.Context, ids.Layer) (bool, error) {
 	return true, nil
 }
 
+func reconcileOnce(t *testing.T, c *Collector, afterStep func()) {
+	for r := (&reconcile{Collector: c}); ; {
+		_, err := r.step(t.Context())
+		must(t, err)
+		afterStep()
+		if r.walk == nil {
+			return
+		}
+	}
+}
+
 // A restore leaves as many as were written since the backup. A step that asks
 // about all would run out of time, and begin again, for ever.
-func TestManyStraysHoldUpNeitherAStepNorSettling(t *testing.T) {
-	for _, wentBack := range []bool{false, true} {
-		c, bucket := withGarbage(t, nil), &strewn{strays: 5000}
-		c.Store = bucket
-		want := bucket.strays
-		if wentBack {
-			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.EnterEra(1) }))
-			want = 0
-		}
-		for r := (&reconcile{Collector: c}); ; {
-			before := bucket.asked
-			_, err := r.step(t.Context())
-			if must(t, err); bucket.asked-before > 200 {
+func TestManyUnknownObjectsDoNotHoldUpAStep(t *testing.T) {
+	const objects = 5000
+	c := withGarbage(t, nil)
+	bucket := &strewn{}
+	c.Store = bucket
+	for serial := range uint64(objects) {
+		bucket.serials = append(bucket.serials, serial+1)
+	}
+	for range 2 { // the second pass need not ask again
+		before := bucket.asked
+		reconcileOnce(t, c, func() {
+			if bucket.asked-before > 200 {
 				t.Fatalf("one step made %d requests in a row", bucket.asked-before)
-			} else if r.walk == nil {
-				break
 			}
-		}
-		if state := c.Arbiter.Committed().State(); bucket.asked != want || !state.Recovery.Walked() {
-			t.Errorf("after %d requests, and not %d, the state is %+v", bucket.asked, want, state)
-		}
+			before = bucket.asked
+		})
+	}
+	if losses := c.Arbiter.Committed().State().Losses; bucket.asked != objects || losses.Unaccounted != objects {
+		t.Errorf("after %d requests, the losses are %+v", bucket.asked, losses)
+	}
+}
+
+// The objects are from an earlier block, from the rest of the block that this history
+// was using when it was copied, and from a block that it has not come to.
+func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	state := view.State()
+	bucket := &strewn{serials: []uint64{7, state.NextSerial(), catalog.FirstSerial(9) + 1}}
+	c.Store = bucket
+	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
+	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), catalog.From(0), 100).Doomed) }
+	reconcileOnce(t, c, func() {})
+	shown, err := c.Status(t.Context())
+	must(t, err)
+	if l := shown.Losses; l.UnaccountedObjects != 3 || l.UnaccountedBytes != 30 || len(shown.Problems) != 1 || doomed() != 0 {
+		t.Fatalf("%d are doomed, and the status is %v", doomed(), shown)
+	}
+
+	bucket.serials = append(bucket.serials, catalog.FirstSerial(9)+2) // nobody was shown this one
+	reconcileOnce(t, c, func() {})
+	req := &api.AcceptLossRequest{FoundBefore: shown.Losses.FoundBefore}
+	for more := true; more; more = len(req.From) > 0 {
+		reply, err := c.AcceptLoss(t.Context(), req)
+		must(t, err)
+		req.From = reply.Next
+	}
+	if losses := view.State().Losses; losses.Unaccounted != 1 || doomed() != 3 {
+		t.Errorf("%d are doomed, and the losses are %+v", doomed(), losses)
 	}
 }

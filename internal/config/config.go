@@ -133,6 +133,9 @@ type Testing struct {
 	ClockFile string `toml:"clock_file,omitempty"`
 	// FullMarkOnly turns the incremental mark off.
 	FullMarkOnly bool `toml:"full_mark_only,omitempty"`
+	// RecordEvery shortens the period of the ownership records, and with it the
+	// wait after a cold start.
+	RecordEvery time.Duration `toml:"record_every,omitzero"`
 	// RebuildKiB makes a small shard behave like a large one: its log is short,
 	// and a node sends only this many KiB of rebuilds a second.
 	RebuildKiB int `toml:"rebuild_kib,omitzero"`

@@ -3,42 +3,24 @@ package node
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// DeleteLease is how long a node deletes on one look at the bucket's generation.
-const DeleteLease = 2 * time.Second
+// generationRest is how often a node looks for a restore.
+const generationRest = 2 * time.Second
 
-// A leased store stops deleting once a restore has handed the repository to
-// another cluster, in case the operator has left this one running.
-type leased struct {
-	*store.Layers
-	checked atomic.Pointer[time.Time]
-}
-
-func (l *leased) Delete(ctx context.Context, doomed []catalog.Doomed) ([]catalog.Doomed, error) {
-	if last, now := l.checked.Load(), time.Now(); last == nil || now.Sub(*last) > DeleteLease {
-		if err := l.CheckGeneration(ctx); err != nil {
-			return nil, err
-		}
-		l.checked.Store(&now)
-	}
-	return l.Layers.Delete(ctx, doomed)
-}
-
-// watchGeneration ends the node after such a restore, so that it acknowledges no
+// watchGeneration ends the node once a restore has handed the repository to another
+// cluster, in case the operator has left this one running, so that it acknowledges no
 // more that the new cluster will not have.
 func (n *node) watchGeneration(ctx context.Context) error {
-	for clock.Sleep(ctx, DeleteLease) {
+	for clock.Sleep(ctx, generationRest) {
 		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := n.layers.CheckGeneration(ask)
 		if cancel(); errors.Is(err, store.ErrForeign) {

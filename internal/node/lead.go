@@ -1,12 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/chore"
@@ -14,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -50,22 +55,34 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	if err != nil {
 		return err
 	}
-	loop, log := arbiter.NewLoop(order), n.log.With("shard", id)
+	loop := arbiter.NewLoop(order)
+	log := n.log.With("shard", id)
+	ctx, endEpoch := context.WithCancelCause(ctx)
+	defer endEpoch(nil)
+	owner := ownership.New(ownership.Options{
+		Shard: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(), Clock: &n.clock, Log: log,
+		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: rand.Text(), EndEpoch: endEpoch,
+	})
 	local := &server.Local{
-		Shard: &shard.Shard{ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Peers: n.router.Peers(), Era: rows.Era()},
+		Shard: &shard.Shard{
+			ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Peers: n.router.Peers(),
+			Era: rows.Era(), ColdStart: rows.ColdStart(),
+		},
+		Owner: owner,
 		Collector: &collector.Collector{
-			Shard: id, Arbiter: loop, Store: &leased{Layers: n.layers}, Peers: n.router.Peers(),
+			Shard: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
 		Settler: &settle.Shard{
-			ID: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(),
+			ID: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(),
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log,
 		},
 	}
 	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
-	group, ctx := errgroup.WithContext(ctx)
+	epoch := ctx
+	group, ctx := errgroup.WithContext(epoch)
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
 		if err := local.Start(ctx, n.config.Shards); err != nil {
@@ -77,14 +94,33 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		}
 		n.keepBackups(ctx, group, local)
 		defer n.router.Lead(local)()
-		group.Go(func() error {
-			chore.Run(ctx, log, append(local.Chores(collector.DefaultSizes.Batch), local.Collector.Brake()))
-			return nil
-		})
-		chore.Run(ctx, log, slices.Concat(local.Collector.Chores(), local.Scrubber.Chores(), local.Settler.Chores()))
+		chore.Run(ctx, log, slices.Concat(
+			owner.Chores(), local.Chores(collector.DefaultSizes.Batch), local.Settler.Chores(),
+			local.Collector.Chores(), local.Scrubber.Chores(), []chore.Chore{local.Collector.Brake()},
+		))
 		return nil
 	})
-	return group.Wait()
+	err = group.Wait()
+	return cmp.Or(context.Cause(epoch), err)
+}
+
+// leave has each shard that loses its majority with this node write a final record.
+// If one cannot, the node stops all the same, and that shard's next start takes longer.
+func (n *node) leave(ctx context.Context) {
+	const patience = 3 * time.Second
+	shards := n.engine.Leave(ctx)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range shards {
+		wg.Go(func() {
+			_, err := n.router.Peers().WriteFinalRecord(ctx, &api.WriteFinalRecordRequest{Shard: uint32(id)})
+			if err != nil {
+				n.log.Warn("stopping without a final ownership record", "shard", id, "error", err)
+			}
+		})
+	}
+	wg.Wait()
 }
 
 // watchHosts gives shard 0 its watch, and starts the fence agent's rounds.

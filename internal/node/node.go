@@ -84,7 +84,20 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Mount(mux, rejoined, n.guard, &n.health)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
+	// The node goes on for a moment after it is told to stop, to leave cleanly.
+	stopping := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-stopping.Done():
+			n.leave(ctx)
+			stop()
+		case <-ctx.Done():
+		}
+		return nil
+	})
 	group.Go(func() error { return n.reportFitness(ctx) })
 	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
 	group.Go(func() error { return n.serve(ctx, listener, mux) })

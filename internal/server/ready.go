@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,7 +11,11 @@ import (
 
 // Serving returns why the shard grants nothing although its leader runs, or nil.
 // Anybody can make a node call it, so it must not commit, block or ask the store.
-func (l *Local) Serving() error { return nil }
+func (l *Local) Serving() error {
+	view := l.Arbiter.Committed()
+	state := view.State()
+	return cmp.Or(view.Err(), state.Serving())
+}
 
 // readiness answers /readyz. It needs no credential, so it looks only at what
 // the node already knows.

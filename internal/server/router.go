@@ -5,7 +5,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/insight"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -43,6 +43,7 @@ type Local struct {
 	*shard.Shard
 	Collector *collector.Collector
 	Scrubber  *collector.Scrubber
+	Owner     *ownership.Owner
 	Settler   *settle.Shard
 	Backup    *backup.Shard
 	Watch     *watch.Watch     // only on shard 0
@@ -131,7 +132,7 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 			reply, err := m.local(local, ctx, req)
 			if err == nil {
 				return reply, nil
-			} else if !errors.Is(err, arbiter.ErrEnded) {
+			} else if !shard.Passing(err) {
 				return nil, shard.Explain(err)
 			}
 			cause = err

@@ -130,7 +130,7 @@ func (c calls) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api
 	return via((*Local).PinForLink, (*peer).PinForLink).byID(ctx, c, "layer", req.Layer, req)
 }
 
-func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	return via((*Local).ReleaseLink, (*peer).ReleaseLink).byID(ctx, c, "hold", req.Hold, req)
 }
 
@@ -196,10 +196,21 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 // GetCollector says how the shard's collector is doing.
 func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
 	status, err := l.Collector.Status(ctx)
-	if err == nil && l.Schedule != nil {
-		status.BackupEveryMs, status.BackupUnixMs = l.Schedule.Every.Milliseconds(), l.Schedule.Newest()
+	if err != nil {
+		return nil, err
 	}
-	return status, err
+	status.Ownership, err = l.Owner.GetOwnership(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if status.Ownership.Problem != nil {
+		status.Problems = append(status.Problems, status.Ownership.Problem)
+	}
+	if l.Schedule != nil {
+		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
+		status.BackupUnixMs = l.Schedule.Newest()
+	}
+	return status, nil
 }
 
 // ResumeCollector makes its caller wait while the engine's alarm would undo the resume.

@@ -7,9 +7,9 @@ import (
 	"github.com/tidemark/tidemark/internal/settle"
 )
 
-// Settle runs on a node, so that no caller can leave a step out (I12).
+// Settle says what the shards have dropped, once they have settled (I12).
 func (c calls) Settle(ctx context.Context, _ *api.SettleRequest) (*api.SettleResponse, error) {
-	dropped, err := settle.All(ctx, c.Peers())
+	dropped, err := settle.Result(ctx, c.Peers())
 	return &api.SettleResponse{Shards: dropped}, err
 }
 

@@ -15,35 +15,49 @@ import (
 
 const idleRest = time.Second
 
-// Chores returns the work that makes a forced start safe.
+// Chores returns the work that makes going back in time safe.
 func (s *Shard) Chores() []chore.Chore {
-	chores := []chore.Chore{
+	return []chore.Chore{
 		{Name: "settle", Step: (&settler{Shard: s}).step},
+		{Name: "ask again about missing parents", Step: (&askAgain{Shard: s}).step},
 		{Name: "look for forgotten holds", Step: (&gleaner{Shard: s}).step},
 	}
-	if s.ID == 0 {
-		chores = append(chores, chore.Chore{Name: "claim holder numbers", Step: s.claimHolders})
-	}
-	return chores
 }
 
-// claimHolders gets shard 0 another block of holder numbers when it needs one.
-func (s *Shard) claimHolders(ctx context.Context) (time.Duration, error) {
-	const rest = 200 * time.Millisecond
-	view := s.Arbiter.Committed()
+// askAgain repeats the pins of the links whose parents were not whole, since their
+// missing layers may have been found (I13).
+type askAgain struct {
+	*Shard
+	after ids.Layer
+}
+
+func (a *askAgain) step(ctx context.Context) (time.Duration, error) {
+	view := a.Arbiter.Committed()
 	state := view.State()
-	lowest, due := state.NextBlock()
-	if !due {
-		return rest, view.Err()
+	// The rounds ask for an unsettled shard.
+	if state.Losses.Missing == 0 || state.Recovery.Unsettled() || view.Err() != nil {
+		return idleRest, view.Err()
 	}
-	block, err := s.Store.ClaimHolders(ctx, lowest)
-	if err != nil {
-		return 0, err
+	if !a.mending.TryLock() {
+		return idleRest, nil
 	}
-	return rest, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.TakeBlock(block) })
+	defer a.mending.Unlock()
+	missing := view.MissingLayers(a.after, a.Batch)
+	if len(missing) == 0 {
+		a.after = ids.Layer{}
+		return 2 * idleRest, view.Err()
+	}
+	a.after = missing[len(missing)-1]
+	var page catalog.MendPage
+	for _, parent := range missing {
+		if pin, linked := view.LinkTo(parent); linked {
+			page.Links = append(page.Links, pin)
+		}
+	}
+	return 0, a.remind(ctx, page, state.Shards)
 }
 
-// settler runs rounds for as long as a forced start has its own shard unsettled.
+// settler runs rounds for as long as its own shard is unsettled.
 type settler struct {
 	*Shard
 	rounds *rounds
@@ -51,7 +65,7 @@ type settler struct {
 
 func (s *settler) step(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	if r := view.State().Recovery; !r.Unsettled() || !r.Forced {
+	if !view.State().Recovery.Unsettled() {
 		s.rounds = nil
 		return idleRest, view.Err()
 	}
@@ -75,16 +89,31 @@ type gleaner struct {
 	*Shard
 	afterLink   uint64
 	afterHolder uint32
+	open        []question // of the last page
 }
+
+// A question asks one shard what has become of the links that made some holds.
+type question struct {
+	holds []catalog.LinkHold
+	req   *api.FindLinksRequest
+	tries int
+}
+
+// maxTries is how often a question is asked before it is left to the next pass.
+const maxTries = 8
 
 func (g *gleaner) step(ctx context.Context) (time.Duration, error) {
 	view := g.Arbiter.Committed()
 	if !view.State().Recovery.GoneBack() {
 		return idleRest, view.Err()
 	}
+	if len(g.open) > 0 {
+		return g.askOpen(ctx)
+	}
 	if holds := view.LinkHolds(g.afterLink, g.Batch); len(holds) > 0 && view.Err() == nil {
 		g.afterLink = holds[len(holds)-1].ID.Serial
-		return 0, g.supersede(ctx, holds)
+		g.open = questions(holds)
+		return 0, nil
 	}
 	if holders := view.Holding(g.afterHolder, g.Batch); len(holders) > 0 && view.Err() == nil {
 		g.afterHolder = holders[len(holders)-1]
@@ -94,38 +123,76 @@ func (g *gleaner) step(ctx context.Context) (time.Duration, error) {
 	return max(g.Config.ReconcileRest, idleRest), view.Err()
 }
 
-func (s *Shard) supersede(ctx context.Context, holds []catalog.LinkHold) error {
+func questions(holds []catalog.LinkHold) (all []question) {
 	byOwner := map[ids.Shard][]catalog.LinkHold{}
 	for _, h := range holds {
 		byOwner[h.Token.Shard()] = append(byOwner[h.Token.Shard()], h)
 	}
 	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
-		req := &api.FindLinksRequest{Shard: uint32(owner)}
-		for _, h := range byOwner[owner] {
-			req.Links = append(req.Links, linkMessage(h.LinkPin))
+		q := question{holds: byOwner[owner], req: &api.FindLinksRequest{Shard: uint32(owner)}}
+		for _, h := range q.holds {
+			q.req.Links = append(q.req.Links, linkMessage(h.LinkPin))
 		}
-		// A shard that does not answer is asked again in the next pass.
-		reply, _ := s.Peers.FindLinks(ctx, req)
-		if err := s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
-			for i, present := range reply.GetPresent() {
-				tx.Supersede(byOwner[owner][i], linkPin(present))
-			}
-		}); err != nil {
-			return err
-		}
+		all = append(all, q)
 	}
-	return nil
+	return all
 }
 
-// FindLinks returns the present pins of this shard's links to some parents.
-func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.FindLinksResponse, error) {
-		reply := &api.FindLinksResponse{}
-		for _, link := range req.Links {
-			if pin, says := tx.PresentPin(linkPin(link).Parent); says {
-				reply.Present = append(reply.Present, linkMessage(pin))
-			}
+// askOpen asks each open question, and keeps those that got a ticket and no answer.
+// A shard that does not answer at all is asked again in the next pass.
+func (g *gleaner) askOpen(ctx context.Context) (time.Duration, error) {
+	asked := g.open
+	g.open = nil
+	for _, q := range asked {
+		reply, _ := g.Peers.FindLinks(ctx, q.req)
+		if reply.GetTicket() != nil && q.tries < maxTries {
+			again := &api.FindLinksRequest{Shard: q.req.Shard, Links: q.req.Links, Ticket: reply.Ticket}
+			g.open = append(g.open, question{q.holds, again, q.tries + 1})
 		}
-		return reply, nil
+		if len(reply.GetPresent()) != len(q.holds) {
+			continue
+		}
+		if err := g.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+			for i, present := range reply.Present {
+				tx.Supersede(q.holds[i], linkPin(present))
+			}
+		}); err != nil {
+			return 0, err
+		}
+	}
+	if len(g.open) > 0 {
+		return idleRest / 2, nil
+	}
+	return 0, nil
+}
+
+// FindLinks says what has become of some of this shard's links. To deny a link lets its
+// parent be deleted, so the shard first proves, by a write of its record that comes
+// after the question, that no other history has made that link (I15).
+func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
+	ticket := req.Ticket
+	if ticket.GetEpoch() != s.Owner.Epoch {
+		ticket = nil
+	}
+	proven := ticket != nil && s.Owner.Covered().Covers(ticket.Place)
+	reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.FindLinksResponse, error) {
+		var present []*api.Link
+		denies := false
+		for _, link := range req.Links {
+			pin := tx.PresentPin(linkPin(link))
+			denies = denies || pin != linkPin(link)
+			present = append(present, linkMessage(pin))
+		}
+		switch {
+		case proven || !denies:
+			return &api.FindLinksResponse{Present: present}, nil
+		case ticket != nil:
+			return &api.FindLinksResponse{Ticket: ticket}, nil
+		}
+		return &api.FindLinksResponse{Ticket: &api.RecordTicket{Epoch: s.Owner.Epoch, Place: tx.NewPlace()}}, nil
 	})
+	if reply.GetTicket() != nil {
+		s.Owner.Ask()
+	}
+	return reply, err
 }

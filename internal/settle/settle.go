@@ -14,18 +14,11 @@ import (
 // A loss takes three rounds to cross a link, and a chain has few of those.
 const maxRounds = 4 * catalog.MaxDepth
 
-// All settles the shards after a restore. After a forced start they do that
-// themselves, and it fails until they have. It returns what each has dropped, or
-// nothing if no recovery is under way. It can be cut short and run again.
-func All(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
+// Result fails until every shard has settled. It then returns what each has dropped,
+// or nothing if no recovery is under way.
+func Result(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
 	shards, err := askAll(ctx, peers)
-	if slices.ContainsFunc(shards, func(s *api.SettleShardResponse) bool { return s.Unsettled && !s.Forced }) {
-		r := rounds{peers: peers}
-		for done := false; !done && err == nil; {
-			done, err = r.step(ctx)
-		}
-		shards = r.last
-	} else if i := slices.IndexFunc(shards, (*api.SettleShardResponse).GetUnsettled); i >= 0 {
+	if i := slices.IndexFunc(shards, (*api.SettleShardResponse).GetUnsettled); i >= 0 {
 		err = api.Errorf(api.Unavailable, "shard %d is still settling, and needs the bucket and every other shard for that", i)
 	}
 	if err != nil || !slices.ContainsFunc(shards, (*api.SettleShardResponse).GetUnderWay) {
@@ -65,9 +58,6 @@ func (r *rounds) step(ctx context.Context) (done bool, err error) {
 	reply, err := r.peers.SettleShard(ctx, &api.SettleShardRequest{Shard: r.shard, Mend: true, From: r.next})
 	if err != nil {
 		return false, err
-	}
-	if reply.Stamp == 0 { // so it has made no pass
-		return false, api.Errorf(api.Unavailable, "the leader of shard %d is of an older version; upgrade it", r.shard)
 	}
 	if r.next = reply.Next; len(r.next) > 0 {
 		return false, nil

@@ -2,6 +2,8 @@ package settle
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -14,7 +16,9 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // A pair is two shards that can each be forced back to an earlier copy.
@@ -36,14 +40,35 @@ type pair struct {
 type bucket struct {
 	shard.Store
 	claimed uint32
+	block   uint64
+	records [2]store.Record
 }
 
 func (*bucket) Repository() ids.Repository                            { return "r" }
+func (*bucket) Generation() int                                       { return 0 }
 func (*bucket) Founded(_ context.Context, id ids.Shard) (bool, error) { return id < 2, nil }
 
 func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (uint32, error) {
 	b.claimed = max(b.claimed+1, lowest)
 	return b.claimed, nil
+}
+
+func (b *bucket) ClaimSerials(_ context.Context, _ ids.Shard, lowest uint64) (uint64, error) {
+	b.block = max(b.block+1, lowest)
+	return b.block, nil
+}
+
+func (b *bucket) ReadRecords(_ context.Context, id ids.Shard) ([]store.Record, error) {
+	return []store.Record{b.records[id]}, nil
+}
+
+func (b *bucket) WriteRecords(_ context.Context, id ids.Shard, _ []store.Record, data []byte) error {
+	b.records[id] = store.Record{Data: data}
+	return nil
+}
+
+func (*bucket) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
+	return make([]store.Listing, len(from))
 }
 
 func (*bucket) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
@@ -71,6 +96,10 @@ func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api
 
 func (p *pair) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
 	return p.settlers[req.Shard].SettleShard(ctx, req)
+}
+
+func (p *pair) GetOwnership(context.Context, *api.GetOwnershipRequest) (*api.Ownership, error) {
+	return &api.Ownership{Confirmed: true}, nil
 }
 
 func (p *pair) Remind(ctx context.Context, req *api.RemindRequest) (*api.RemindResponse, error) {
@@ -105,8 +134,35 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: p, TokenWindow: time.Hour})))
 	go loop.Run(p.t.Context())
 	p.rows[id], p.shards[id] = rows, &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
-	p.settlers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, Batch: 2, Log: slog.New(slog.DiscardHandler)}
-	p.do(id, func(tx *catalog.Tx) { tx.EnterEra(era) })
+	log := slog.New(slog.DiscardHandler)
+	owner := ownership.New(ownership.Options{
+		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, Clock: p, Log: log,
+		Period: time.Millisecond, Epoch: fmt.Sprint(p.elapsed),
+	})
+	p.settlers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Owner: owner, Peers: p, Batch: 2, Log: log}
+	p.do(id, func(tx *catalog.Tx) {
+		tx.EnterEra(era)
+		if era != 0 {
+			tx.TakeOver([]string{string(p.bucket.records[id].Data)})
+		}
+	})
+	p.record(id)
+	p.run(owner.Chores(), "claim")
+}
+
+// record has a shard write its ownership record, and returns what that covers.
+func (p *pair) record(id int) catalog.Covered {
+	p.elapsed += time.Second
+	p.run(p.settlers[id].Owner.Chores(), "record")
+	return p.settlers[id].Owner.Covered()
+}
+
+// acceptLoss gives up all that both shards have found missing.
+func (p *pair) acceptLoss() {
+	for id := range p.shards {
+		p.do(id, func(tx *catalog.Tx) { tx.AcceptLoss(tx.State.NextSerial(), nil, 1000) })
+	}
+	p.settle()
 }
 
 func (p *pair) do(id int, f func(*catalog.Tx)) {
@@ -150,7 +206,7 @@ func (p *pair) resume() {
 }
 
 func (p *pair) register(host string) string {
-	p.run(p.settlers[0].Chores(), "claim")
+	p.run(p.settlers[0].Owner.Chores(), "claim")
 	return must(p.shards[0].RegisterHost(p.t.Context(), &api.RegisterHostRequest{Host: host, BootId: "b"})).Holder
 }
 
@@ -190,13 +246,17 @@ func (p *pair) name(snapshot string) {
 
 // collect returns how many layers of shard 0 are condemned once it has done its worst.
 func (p *pair) collect() int {
-	p.run(p.settlers[0].Chores(), "forgotten")
+	chores := p.settlers[0].Chores()
+	for range 4 { // a denial waits for the other shard's record
+		p.run(chores, "forgotten")
+		p.record(1)
+	}
 	view := p.shards[0].Arbiter.Committed()
 	tips := view.Mark(0, 1000).Tips
 	p.do(0, func(tx *catalog.Tx) { tx.Propose(tips) })
 	proposals := view.Proposals(catalog.From(0), 1000)
 	p.do(0, func(tx *catalog.Tx) { tx.Condemn(proposals) })
-	return len(view.Doomed(catalog.From(0), 1000))
+	return len(view.Doomed(p.record(0), catalog.From(0), 1000).Doomed)
 }
 
 func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
@@ -238,7 +298,7 @@ func TestAForcedShardRegainsTheHoldsOfLinks(t *testing.T) {
 	}
 }
 
-func TestWhatRestsOnALostParentIsDroppedOnOtherShards(t *testing.T) {
+func TestWhatRestsOnALostParentIsDroppedOnOtherShardsOnceTheLossIsAccepted(t *testing.T) {
 	p := newPair(t)
 	force := p.remember(0)
 	parent := p.parent()
@@ -248,6 +308,12 @@ func TestWhatRestsOnALostParentIsDroppedOnOtherShards(t *testing.T) {
 	p.publish(must(p.child("")))
 	force()
 	p.settle()
+	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	_, adding := p.child(parent)
+	if s := p.state(1); s.Counts.Snapshots != 4 || s.Losses.Missing != 1 || resuming == nil || adding == nil {
+		t.Fatalf("before the loss is accepted, resuming gave %v, adding gave %v, and the children's shard has %+v", resuming, adding, s)
+	}
+	p.acceptLoss()
 	s := p.state(1)
 	if r := s.Recovery; r.Unsettled() || r.Layers != 3 || r.Snapshots != 3 || r.Holds != 3 || s.Counts.Snapshots != 1 || s.Paused == "" {
 		t.Errorf("the children's shard has %+v", s)
@@ -261,7 +327,7 @@ func TestARevivedLinkOutlastsItsOldRelease(t *testing.T) {
 		must(p.child(parent))
 		force := p.remember(1)
 		// What shard 1 will forget: its link died, and released the parent.
-		release := &api.ReleaseRequest{Hold: p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0].ID.String()}
+		release := &api.ReleaseLinkRequest{Hold: p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0].ID.String()}
 		if when != "after settling" {
 			must(p.shards[0].ReleaseLink(t.Context(), release))
 		}
@@ -270,6 +336,7 @@ func TestARevivedLinkOutlastsItsOldRelease(t *testing.T) {
 		}
 		force()
 		p.settle()
+		p.acceptLoss()
 		must(p.shards[0].ReleaseLink(t.Context(), release))
 		_, err := p.child(parent)
 		if condemned := p.collect() > 0; condemned != (when == "and the parent went") || condemned != (api.ReasonOf(err) == api.LayerCondemned) {
@@ -286,6 +353,7 @@ func TestALinkWhoseParentLostItsSealPinsAgainOnceItIsSealed(t *testing.T) {
 	must(p.child(hold.Layer))
 	force()
 	p.settle()
+	p.acceptLoss()
 	p.resume()
 	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
 	must(p.child(hold.Layer))
@@ -383,53 +451,49 @@ func TestAForgottenHolderWithNoRowCanBeFenced(t *testing.T) {
 	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(forgotten, "")) })
 }
 
-// An oldLeader answers for shard 1 as a node does that knows no passes.
-type oldLeader struct{ *pair }
-
-func (o oldLeader) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
-	if req.Shard == 1 {
-		return &api.SettleShardResponse{Shards: 2}, nil
-	}
-	return o.pair.SettleShard(ctx, req)
-}
-
-func TestAnOlderNodesAnswerIsNoPass(t *testing.T) {
+// Shard 1 may be a history that has lost the bucket and does not know yet.
+func TestALinkIsDeniedOnlyAfterAWriteOfTheRecord(t *testing.T) {
 	p := newPair(t)
-	p.remember(0)()
-	p.do(0, (*catalog.Tx).Walked)
-	r := rounds{peers: oldLeader{p}}
-	for range 100 {
-		_, _ = r.step(t.Context())
+	force := p.remember(1)
+	must(p.child(p.parent()))
+	force()
+	p.settle()
+	p.resume()
+	chores := p.settlers[0].Chores()
+	for range 4 {
+		p.run(chores, "forgotten")
 	}
-	if !p.state(0).Recovery.Unsettled() {
-		t.Error("it settled without shard 1")
+	if p.state(0).Counts.Holds != 1 {
+		t.Fatal("the hold was released on the strength of an earlier write")
 	}
-}
-
-func TestAnUpgradeBetweenForceAndResumeSettles(t *testing.T) {
-	p := newPair(t)
-	var batch engine.Batch
-	batch.Add(engine.Put, []byte("E\x00\x00\x00\x00\x00\x00\x00\x01"), nil) // how format 4 entered era 1
-	must(0, p.rows[0].Commit(engine.Guard{Epoch: must(p.rows[0].Begin(t.Context()))}, &batch)())
-	if p.start(0, p.rows[0], 1); !p.state(0).Recovery.Unsettled() {
-		t.Error("it is not to be settled")
+	p.record(1)
+	p.run(chores, "forgotten")
+	if p.state(0).Counts.Holds != 0 {
+		t.Error("the hold was not released")
 	}
 }
 
-// Format 4 resumed with revived links, and had each show its hold before it took a child.
-func TestAnUpgradeAfterAResumeSettlesTheRevivedLinks(t *testing.T) {
+func TestAMissingLayerKeepsItsLinksAndStopsTheirPinsUntilItIsSeen(t *testing.T) {
 	p := newPair(t)
 	parent := p.parent()
-	must(p.child(parent))
-	hold := p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0]
-	must(p.shards[0].ReleaseLink(t.Context(), &api.ReleaseRequest{Hold: hold.ID.String()})) // in the lost commits
-	var batch engine.Batch
-	batch.Add(engine.Put, []byte("E\x00\x00\x00\x00\x00\x00\x00\x01"), []byte{1}) // how format 4 resumed in era 1
-	must(0, p.rows[1].Commit(engine.Guard{Epoch: must(p.rows[1].Begin(t.Context()))}, &batch)())
-	p.start(1, p.rows[1], 1)
+	id := must(ids.ParseLayer(parent))
+	force := p.remember(0)
+	snapshot := p.publish(must(p.child(parent)))
+	pin := func() error {
+		_, err := p.shards[1].Pin(t.Context(), &api.PinRequest{Token: p.token(), Holder: p.holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
+		return err
+	}
+	force()
+	p.do(0, func(tx *catalog.Tx) { tx.ReportMissing(id) })
 	p.settle()
-	if must(p.child(parent)); p.collect() > 0 {
-		t.Error("the parent was condemned under a new child")
+	if err := pin(); !errors.Is(err, catalog.ErrMissing) || p.state(0).Counts.Holds != 1 {
+		t.Fatalf("the pin gave %v, and the parent's shard has %+v", err, p.state(0).Counts)
+	}
+	p.do(0, func(tx *catalog.Tx) { tx.ReportSeen(id) })
+	p.run(p.settlers[1].Chores(), "missing parents")
+	p.resume()
+	if err := pin(); err != nil || p.collect() > 0 {
+		t.Errorf("once the parent was seen, the pin gave %v, and %d layers are condemned", err, p.collect())
 	}
 }
 

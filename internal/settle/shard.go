@@ -14,12 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 // Store is the part of store.Layers that settling uses. It cannot delete.
 type Store interface {
 	Founded(ctx context.Context, shard ids.Shard) (bool, error)
-	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
 }
 
 // A Shard does one shard's share of settling, for one epoch.
@@ -27,6 +27,7 @@ type Shard struct {
 	ID      ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
+	Owner   *ownership.Owner
 	Peers   api.PeerServiceClient
 	Config  config.Collector
 	Batch   int // things in one decision
@@ -37,8 +38,14 @@ type Shard struct {
 	mending sync.Mutex
 }
 
+// decide takes no step for a history that may not own the shard (I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, f)
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
+		if err := tx.State.Serving(); err != nil {
+			return none, fmt.Errorf("shard %d: %w", s.ID, err)
+		}
+		return f(tx)
+	})
 }
 
 // SettleShard mends a page, or finishes the shard, or only says how it stands.
@@ -55,16 +62,18 @@ func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_
 		}
 		r := tx.State.Recovery
 		return &api.SettleShardResponse{
-			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(), Forced: r.Forced,
-			Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Next: next,
+			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(),
+			Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Missing: tx.State.Losses.Missing, Next: next,
 			Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
 		}, nil
 	})
 }
 
+var errBusy = errors.New("another pass is under way")
+
 func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) {
 	if !s.mending.TryLock() {
-		return nil, errors.New("another pass is under way")
+		return nil, errBusy
 	}
 	defer s.mending.Unlock()
 	shards, err := s.countShards(ctx, len(from) == 0)
@@ -83,13 +92,18 @@ func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) 
 	for _, id := range page.Lost {
 		s.Log.Warn("settling drops a snapshot whose chain is not whole", "snapshot", id)
 	}
+	return page.Next, s.remind(ctx, page, shards)
+}
+
+// remind tells other shards what a page has for them. The caller holds mending.
+func (s *Shard) remind(ctx context.Context, page catalog.MendPage, shards int) error {
 	reminders := s.reminders(page, shards)
 	for _, to := range slices.Sorted(maps.Keys(reminders)) {
 		if err := s.send(ctx, reminders[to]); err != nil {
-			return nil, fmt.Errorf("asking shard %d: %v", to, err)
+			return fmt.Errorf("asking shard %d: %v", to, err)
 		}
 	}
-	return page.Next, nil
+	return nil
 }
 
 // countShards asks the bucket too as shard 0 begins a pass, since its list may have gone back.
@@ -133,15 +147,17 @@ func (s *Shard) reminders(page catalog.MendPage, shards int) map[ids.Shard]*api.
 // send reminds another shard, and acts on its answer.
 func (s *Shard) send(ctx context.Context, req *api.RemindRequest) error {
 	reply, err := s.Peers.Remind(ctx, req)
-	if err != nil || len(reply.Unheld)+len(reply.Orphaned)+len(reply.Gone) == 0 {
+	if err != nil || len(req.Links)+len(reply.Gone) == 0 {
 		return err
 	}
 	names, err := decide(ctx, s, func(tx *catalog.Tx) (names []catalog.Name, _ error) {
-		for _, link := range reply.Unheld {
-			tx.Relink(linkPin(link))
-		}
-		for _, link := range reply.Orphaned {
-			tx.Orphan(linkPin(link))
+		for _, link := range req.Links {
+			pin := linkPin(link)
+			if has(reply.Unheld, pin) {
+				tx.Relink(pin)
+			} else {
+				tx.NoteParent(pin, !has(reply.Broken, pin))
+			}
 		}
 		for _, serial := range reply.Gone {
 			names = append(names, tx.Unname(ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
@@ -163,7 +179,9 @@ func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.Remind
 			case errors.Is(err, catalog.TokenExpired), hold.Released:
 				reply.Unheld = append(reply.Unheld, link)
 			case err != nil: // the parent is unknown or condemned, or has lost its seal
-				reply.Orphaned = append(reply.Orphaned, link)
+				reply.Broken = append(reply.Broken, link)
+			case !tx.Whole(tx.State, hold.Layer):
+				reply.Broken = append(reply.Broken, link)
 			}
 		}
 		for _, serial := range req.Named {
@@ -179,6 +197,10 @@ func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.Remind
 		}
 		return reply, nil
 	})
+}
+
+func has(links []*api.Link, pin catalog.LinkPin) bool {
+	return slices.ContainsFunc(links, func(link *api.Link) bool { return linkPin(link) == pin })
 }
 
 func linkMessage(pin catalog.LinkPin) *api.Link {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -17,18 +18,49 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.PauseCollectorResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Pause(reason) })
+	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.Pause(reason) })
 }
 
 // ResumeCollector undoes a pause, an alarm's too.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	before, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Recovery, error) { return tx.State.Recovery, nil })
+	if err != nil {
+		return nil, err
+	}
+	if before.UnderWay() {
+		if err := s.allWhole(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
+		if tx.State.Recovery.UnderWay() && tx.State.Recovery.Stamp != before.Stamp {
+			return nil, catalog.ErrSettling
+		}
 		if err := tx.EndRecovery(req.GetRestored()); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "%v", err)
 		}
 		tx.Resume()
 		return &api.ResumeCollectorResponse{}, nil
 	})
+}
+
+// allWhole fails while any shard is unsettled, or has layers that its recovery found
+// missing. A link whose parent is gone or unsealed has no hold on it, so a shard that
+// resumed deletion meanwhile could free the rest of a chain that nobody has given up (I13).
+func (s *Shard) allWhole(ctx context.Context) error {
+	for shard, shards := uint32(0), uint32(1); shard < shards; shard++ {
+		other, err := s.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: shard})
+		switch {
+		case err != nil:
+			return err
+		case other.Unsettled:
+			return api.Errorf(api.InvalidArgument, "shard %d: %v", shard, catalog.ErrSettling)
+		case other.Missing > 0:
+			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
+		}
+		shards = max(shards, other.Shards)
+	}
+	return nil
 }
 
 // LoadFiller adds layers that have no objects.

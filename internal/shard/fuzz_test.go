@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -29,8 +30,6 @@ func (fullStore) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, er
 func (fullStore) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
-
-func (fullStore) RecordFounded(context.Context, ids.Shard) error { return nil }
 
 func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
@@ -74,6 +73,7 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	go loop.Run(ctx)
 	s := &Shard{Arbiter: loop, Store: fullStore{}}
 	s.Peers = alone{s: s}
+	must(0, loop.Do(ctx, arbiter.Grant, catalogtest.Own))
 	must(0, s.do(ctx, func(tx *catalog.Tx) { tx.Found("secret", 1) }))
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}

@@ -69,12 +69,12 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 
 // Release ends a hold.
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return s.release(ctx, req, (*catalog.Tx).Release)
+	return s.release(ctx, req.Hold, (*catalog.Tx).Release)
 }
 
-func (s *Shard) release(ctx context.Context, req *api.ReleaseRequest, release func(*catalog.Tx, ids.Hold)) (*api.ReleaseResponse, error) {
+func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx, ids.Hold)) (*api.ReleaseResponse, error) {
 	f := newForm("release")
-	hold := field(f, "hold", req.Hold, ids.ParseHold)
+	hold := field(f, "hold", id, ids.ParseHold)
 	if f.err != nil {
 		return nil, f.err
 	}

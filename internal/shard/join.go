@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -13,19 +14,18 @@ import (
 // runs (I12). A new shard 0 starts the list with this many shards. Any other new
 // shard joins the list, then copies the fences, and only then may grant (I9).
 func (s *Shard) Start(ctx context.Context, shards int) error {
-	ready, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) {
+	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
+	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
+		tx.NoteColdStart(s.ColdStart)
 		tx.EnterEra(s.Era)
 		return tx.State.Ready, nil
 	})
 	if ready || err != nil {
 		return err
 	}
-	if err := s.Store.RecordFounded(ctx, s.ID); err != nil {
-		return err
-	}
 	if s.ID == 0 {
 		secret := rand.Text()
-		return s.do(ctx, func(tx *catalog.Tx) { tx.Found(secret, shards) })
+		return do(func(tx *catalog.Tx) { tx.Found(secret, shards) })
 	}
 	for after := uint32(0); ; {
 		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: after})
@@ -33,13 +33,13 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 			return err
 		}
 		if len(page.Fenced) == 0 {
-			return s.do(ctx, func(tx *catalog.Tx) {
+			return do(func(tx *catalog.Tx) {
 				if tx.Join(string(page.Secret), int(page.Shards), page.HorizonUnixMs); page.GoneBack {
 					tx.NoteGoingBack()
 				}
 			})
 		}
-		if err := s.do(ctx, func(tx *catalog.Tx) {
+		if err := do(func(tx *catalog.Tx) {
 			for _, holder := range page.Fenced {
 				tx.Refuse(holder)
 			}

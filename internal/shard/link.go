@@ -47,7 +47,7 @@ func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.L
 
 func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.LinkAnswer, error) {
 	answer := catalog.LinkAnswer{Token: pin.Token}
-	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
+	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: true})
 	switch api.ReasonOf(err) {
 	case "":
 	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a forced start
@@ -75,12 +75,17 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.PinForLink(pin) })
+	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (catalog.Hold, error) {
+		if req.ForChild {
+			return tx.PinForNewLink(pin)
+		}
+		return tx.PinForLink(pin)
+	})
 }
 
 // ReleaseLink ends the hold of another shard's link.
-func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return s.release(ctx, req, (*catalog.Tx).ReleaseLink)
+func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
+	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) { tx.ReleaseLink(hold, req.GarbageMs) })
 }
 
 // SettleForwards returns the tokens that this shard will never answer for.

@@ -21,7 +21,6 @@ type Store interface {
 	PresignPut(layer catalog.Layer, sums [][32]byte) ([]store.Transfer, error)
 	PresignGet(layer catalog.Layer) ([]store.Transfer, error)
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
-	RecordFounded(ctx context.Context, shard ids.Shard) error
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the
@@ -33,17 +32,29 @@ type Shard struct {
 	Store   Store
 	Proofs  *proof.Signer // without it, URLs come with no proof
 	Peers   api.PeerServiceClient
-	Era     uint64 // the engine's count of forced starts
+	// These are the engine's count of the times that the shard has gone back, and
+	// its name for the last cold start.
+	Era, ColdStart uint64
 	// Well reports whether other shards may forward to this one. Nil means that they may.
 	Well func() bool
 }
 
+// decide answers nothing, not even a read, unless this history may own the shard (I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, f)
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (none T, _ error) {
+		if err := tx.State.Serving(); err != nil {
+			return none, err
+		}
+		return f(tx)
+	})
 }
 
 func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
-	return s.Arbiter.Do(ctx, arbiter.Grant, f)
+	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
+		f(tx)
+		return struct{}{}, nil
+	})
+	return err
 }
 
 // look reads outside the order, so that no grant waits for it. The empty
@@ -74,6 +85,13 @@ var reasons = map[catalog.Refusal]api.Reason{
 	catalog.UnknownName:     api.NotFound,
 	catalog.NameMoved:       api.NameMoved,
 	catalog.SnapshotNamed:   api.SnapshotNamed,
+}
+
+// Passing reports whether a call failed only because its shard is changing its leader
+// or starting. That is usually over in a moment, so the call is worth repeating.
+func Passing(err error) bool {
+	return errors.Is(err, arbiter.ErrEnded) || errors.Is(err, catalog.ErrStopping) ||
+		errors.Is(err, catalog.ErrColdStart) || errors.Is(err, catalog.ErrNoBlock)
 }
 
 // Explain gives an error its reason. What is not known to be final is

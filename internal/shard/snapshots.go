@@ -100,17 +100,21 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	type whole struct {
 		snapshot catalog.Snapshot
 		chain    []catalog.Entry
+		missing  bool
 	}
 	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
 		if w.snapshot, err = tx.Snapshot(id); err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
+			w.missing = !tx.Whole(tx.State, w.snapshot.Head)
 		}
 		return w, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}, nil
+	reply := &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}
+	reply.Snapshot.Missing = w.missing
+	return reply, nil
 }
 
 // ListShardSnapshots lists a namespace's snapshots on this shard. A page is
@@ -127,19 +131,25 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
-		return s.snapshotsReply(view, query, req.GetSizes())
+		return s.snapshotsReply(view, query, req)
 	})
 }
 
-func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, sizes bool) (*api.ListSnapshotsResponse, error) {
+func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	reply := &api.ListSnapshotsResponse{}
 	snapshots, next := view.Snapshots(query)
 	if next != 0 {
 		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
 	}
+	state := view.State()
 	for _, snapshot := range snapshots {
+		// A caller that keeps the newest of a listing must not count one that cannot be restored.
+		missing := !view.Whole(&state, snapshot.Head)
+		if missing && !req.GetWithMissing() {
+			continue
+		}
 		var chain []catalog.Entry
-		if sizes {
+		if req.GetSizes() {
 			sizing := s.Arbiter.Committed()
 			if chain = sizing.Chain(snapshot.Head); sizing.Err() != nil {
 				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
@@ -149,6 +159,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, size
 			}
 		}
 		listed := snapshotReply(snapshot)
+		listed.Missing = missing
 		for _, e := range chain {
 			listed.Size, listed.Depth = listed.Size+e.Spec.Size, listed.Depth+1
 		}

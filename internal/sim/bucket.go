@@ -27,7 +27,8 @@ type bucket struct {
 	objects *btree.BTreeG[object]
 	stuck   []ids.Layer // every DELETE of these fails
 	blocks  []uint32    // of holder numbers
-	founded [maxShards + 1]bool
+	records [maxShards + 1]string
+	claimed [maxShards + 1]uint64 // the last block of serials
 }
 
 func newBucket(w *world) *bucket {
@@ -85,19 +86,60 @@ func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _
 }
 
 func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
-	founded := b.founded[shard]
+	founded := b.records[shard] != ""
 	if b.w.sleep(b.w.stall()); b.fails() {
 		return false, errStore
 	}
 	return founded, nil
 }
 
-func (b *bucket) RecordFounded(_ context.Context, shard ids.Shard) error {
-	if b.w.sleep(b.w.stall()); b.fails() {
+func (b *bucket) Generation() int { return 0 }
+
+// ClaimSerials may claim a block although it fails.
+func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
+	b.w.sleep(b.w.delay())
+	block := max(b.claimed[shard]+1, lowest)
+	b.claimed[shard] = block
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return 0, errStore
+	}
+	return block, nil
+}
+
+func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
+	value := b.records[shard]
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return nil, errStore
+	}
+	return []store.Record{{Data: []byte(value), Version: value}}, nil
+}
+
+// WriteRecords may write although it fails.
+func (b *bucket) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) error {
+	b.w.sleep(b.w.delay())
+	if b.records[shard] != read[0].Version {
 		return errStore
 	}
-	b.founded[shard] = true
+	b.records[shard] = string(data)
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return errStore
+	}
 	return nil
+}
+
+func (b *bucket) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	return b.Verify(ctx, layers)
+}
+
+func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	for i, cursor := range from {
+		pages[i].Listed, pages[i].More, pages[i].Err = b.List(ctx, cursor.After, cursor.Spread)
+	}
+	return pages
 }
 
 func (b *bucket) Verify(_ context.Context, layers []catalog.Layer) (verdicts catalog.Verdicts, err error) {

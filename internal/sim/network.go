@@ -153,6 +153,10 @@ func (p peers) Remind(ctx context.Context, req *api.RemindRequest) (*api.RemindR
 	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.RemindResponse, error) { return n.settler.Remind(ctx, req) })
 }
 
+func (p peers) GetOwnership(ctx context.Context, req *api.GetOwnershipRequest) (*api.Ownership, error) {
+	return post(p, ids.Shard(req.Shard), saying("GetOwnership"), func(n *node) (*api.Ownership, error) { return n.owner.GetOwnership(ctx, req) })
+}
+
 func (p peers) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
 	return post(p, ids.Shard(req.Shard), saying("FindLinks"), func(n *node) (*api.FindLinksResponse, error) { return n.settler.FindLinks(ctx, req) })
 }
@@ -181,7 +185,7 @@ func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.P
 	return reply, err
 }
 
-func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	p.n.w.reach(linkReleased)
 	return relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
 }

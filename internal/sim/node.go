@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -32,6 +33,7 @@ type node struct {
 	*shard.Shard
 	collector *collector.Collector
 	settler   *settle.Shard
+	owner     *ownership.Owner
 
 	w       *world
 	name    string
@@ -84,14 +86,18 @@ func (n *node) start() (err error) {
 	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
 		return err
 	}
-	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era()}
+	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
+	n.owner = ownership.New(ownership.Options{
+		Shard: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
+		Period: time.Second, Epoch: n.name, EndEpoch: n.stop,
+	})
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica}, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
 	n.settler = &settle.Shard{
-		ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n},
+		ID: id, Arbiter: n, Store: w.bucket, Owner: n.owner, Peers: peers{n: n},
 		Config: n.collector.Config, Batch: w.mix.Sizes.Batch, Log: n.collector.Log,
 	}
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
@@ -104,7 +110,7 @@ func (n *node) start() (err error) {
 	}
 	w.logf("serves")
 	n.serving = true
-	chores := slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
+	chores := slices.Concat(n.owner.Chores(), n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
 	if w.historian != nil { // or they would only poll
 		chores = append(chores, n.settler.Chores()...)
 	}

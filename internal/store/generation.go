@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -20,6 +19,9 @@ import (
 type Restore struct {
 	Backup   string   `json:"backup"`
 	Founders []string `json:"founders"`
+	// Records are each shard's ownership records, as the operator saw them. The new
+	// cluster may take over exactly these (I15).
+	Records [][]string `json:"records"`
 }
 
 // Generation returns how many restores came before this cluster.
@@ -72,17 +74,13 @@ func (l *Layers) readRestore(ctx context.Context, generation int) (r Restore, er
 	return r, json.Unmarshal(text, &r)
 }
 
-// RestoredFrom returns the backup that began this generation.
-func (l *Layers) RestoredFrom(ctx context.Context) (string, error) {
-	r, err := l.readRestore(ctx, l.generation)
-	return r.Backup, err
+// RestoredFrom returns the restore that began this generation.
+func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
+	return l.readRestore(ctx, l.generation)
 }
 
 // Supersede begins the next generation, which ends this one.
 func (l *Layers) Supersede(ctx context.Context, r Restore) error {
-	if l.generation >= catalog.MaxGeneration {
-		return fmt.Errorf("a repository can be restored only %d times", catalog.MaxGeneration)
-	}
 	r.Founders = slices.Sorted(slices.Values(r.Founders))
 	text, _ := json.Marshal(r)
 	return l.CreateOwn(ctx, restoreName(l.generation+1), text)
@@ -100,18 +98,8 @@ func (l *Layers) CheckGeneration(ctx context.Context) error {
 		ErrForeign, r.Backup, strings.Join(r.Founders, ", "))
 }
 
-// HasObjects reports whether any layer of a shard is in the buckets.
-func (l *Layers) HasObjects(ctx context.Context, shard ids.Shard) (bool, error) {
-	for _, bucket := range l.buckets {
-		if objects, more, err := bucket.List(ctx, l.repository.ShardPrefix(shard), ""); len(objects) > 0 || more || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // The repository's own objects are in the first bucket, out of the collector's
-// sight. Tidemark never overwrites one, and deletes only old backups.
+// sight. Tidemark overwrites only ownership records, and deletes only old backups.
 func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
 
 // CreateOwn stores one of the repository's own objects, unless it exists (ErrExists).

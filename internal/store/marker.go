@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -212,28 +213,16 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 	return marker{Repository: users[0], Bucket: index, Buckets: count}, nil
 }
 
-func (l *Layers) foundedKey(shard ids.Shard) string {
-	return fmt.Sprintf("tidemark/%s/founded/%d", l.Cluster(), shard)
-}
-
-// RecordFounded notes, outside every node's disk, that a shard is about to
-// serve. From then on empty disks mean a loss, and not a new shard.
-func (l *Layers) RecordFounded(ctx context.Context, shard ids.Shard) error {
-	if err := l.buckets[0].Create(ctx, l.foundedKey(shard), []byte("founded\n")); !errors.Is(err, ErrExists) {
-		return err
-	}
-	return nil
-}
-
-// Founded reports whether RecordFounded has been called for a shard.
+// Founded reports whether a shard has served in this generation, which its first
+// ownership record shows. From then on, empty disks mean a loss and not a new shard.
+// A false "no" founds a shard that the record then stops (I13).
 func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
-	body, err := l.buckets[0].Open(ctx, l.foundedKey(shard))
-	if errors.Is(err, ErrMissing) {
-		return false, nil
-	} else if err != nil {
+	records, err := l.ReadRecords(ctx, shard)
+	if err != nil || records[0].Data == nil {
 		return false, err
 	}
-	return true, body.Close()
+	record, err := catalog.ParseRecord(string(records[0].Data))
+	return record.Generation >= l.generation, err
 }
 
 // ClaimHolders claims the first block of holder numbers, from lowest on, that

@@ -65,6 +65,6 @@ func (c *Client) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*a
 	return call(ctx, c, pinForLink, req, c.PeerServiceClient.PinForLink)
 }
 
-func (c *Client) ReleaseLink(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+func (c *Client) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	return call(ctx, c, releaseLink, req, c.PeerServiceClient.ReleaseLink)
 }

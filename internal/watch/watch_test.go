@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -72,6 +73,7 @@ func (f *fleet) failOver() {
 	f.check(err)
 	f.Loop = arbiter.NewLoop(order)
 	go f.Loop.Run(f.Context())
+	f.check(f.Do(f.Context(), arbiter.Grant, catalogtest.Own))
 	hosts := config.Default().Hosts
 	f.shard, f.watch = &shard.Shard{Arbiter: f}, New(f, f, hosts, slog.New(slog.DiscardHandler))
 	f.fencer = &Fencer{Watch: f.watch, Config: hosts.FenceAgent, Node: "node", Agent: f.agent, Fence: f.shard.FenceHost}

@@ -1,0 +1,233 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The bucket fences the catalog (I15). A copy of a shard's disks, or a set of old
+// ones, is a second history of the shard, and no row can tell it from the first.
+// So each shard keeps an ownership record in every bucket, which names one commit.
+// The leader reads the records, judges them in a commit, and replaces them on
+// condition that they have not changed. Only a history that contains the named
+// commit can do that, and a shard deletes only what it condemned before a commit
+// that has reached the records. Package ownership does the reading and writing.
+
+// These say why a shard answers no call. They decide nothing.
+var (
+	ErrColdStart = errors.New("the shard has just started, and must first find its ownership record in every bucket")
+	ErrStopping  = errors.New("the shard is stopping")
+	ErrForeign   = errors.New("another history of this shard owns the bucket; tidemark status says what to do")
+)
+
+// These say why a shard may not write its record yet.
+var (
+	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist")
+	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
+)
+
+// A Record is the value of an ownership record. No two writes have the same one.
+type Record struct {
+	Epoch      string `json:"epoch"`           // a random value
+	Number     uint64 `json:"number"`          // it rises with each write
+	Block      uint64 `json:"block"`           // of serials, which the writer was using
+	Generation int    `json:"generation"`      // how many restores came before the writer
+	Final      bool   `json:"final,omitempty"` // the writer had stopped granting
+}
+
+// ParseRecord reads a record. Anything else that a store may return is an error.
+func ParseRecord(value string) (Record, error) {
+	var r Record
+	err := json.Unmarshal([]byte(value), &r)
+	if err != nil || r.Epoch == "" || r.Number == 0 || r.String() != value {
+		return Record{}, fmt.Errorf("%.100q is not an ownership record", value)
+	}
+	return r, nil
+}
+
+// String returns the record as it is stored.
+func (r Record) String() string {
+	text, _ := json.Marshal(r) // these fields cannot fail
+	return string(text)
+}
+
+// Ownership is the part of the state that says whether this history owns the shard.
+type Ownership struct {
+	// Foreign is set when a record of another history has been read. Only an
+	// operator's takeover clears it.
+	Foreign bool
+	// Waiting is set from a cold start or a takeover until the next write.
+	Waiting bool
+
+	unchecked bool   // the records have not been read since then
+	founded   bool   // this history has had a record in every bucket
+	coldStart uint64 // the engine's name for the last one
+	number    uint64 // of the last record that was prepared
+	startedAt uint64 // what number was at the last cold start or takeover
+	accepted  string // the values that an operator has taken over, a line for each bucket
+
+	// stopping ends this epoch's grants. It is not stored.
+	stopping bool
+}
+
+func (o *Ownership) fields(c *codec) {
+	c.flags(&o.Foreign, &o.Waiting, &o.unchecked, &o.founded)
+	number(c, &o.coldStart)
+	number(c, &o.number)
+	number(c, &o.startedAt)
+	c.text(&o.accepted)
+}
+
+// checked reports whether the records were this history's when they were last read.
+func (o *Ownership) checked() bool { return o.founded && !o.unchecked && !o.Foreign }
+
+// Serving returns nil if the shard may answer calls, or else why it may not.
+func (s *State) Serving() error {
+	switch {
+	case s.Ownership.Foreign:
+		return ErrForeign
+	case s.Ownership.stopping:
+		return ErrStopping
+	case !s.Ownership.checked():
+		return ErrColdStart
+	case s.serials.inherited, s.serials.exhausted():
+		return ErrNoBlock
+	}
+	return nil
+}
+
+// NoteColdStart comes first in each epoch, with the engine's name for the last
+// time that the shard started with no majority of its replicas running.
+func (tx *Tx) NoteColdStart(coldStart uint64) {
+	if o := &tx.State.Ownership; o.coldStart != coldStart {
+		o.coldStart = coldStart
+		tx.State.doubtHistory()
+	}
+}
+
+// doubtHistory makes the shard assume that another history has got ahead of it.
+func (s *State) doubtHistory() {
+	o := &s.Ownership
+	o.unchecked = true
+	o.Waiting = true
+	o.startedAt = o.number
+	s.serials.inherited = true
+	s.serials.claimed = false
+	if o.founded {
+		s.lastHolder |= holderBlock - 1 // the rest of the block may have been issued
+	}
+}
+
+// TakeOver accepts exactly the values that an operator has seen, one for each
+// bucket and empty where there is no record. The shard has lost whatever their
+// history did, so it must recover (I12). The caller then ends the epoch.
+func (tx *Tx) TakeOver(values []string) {
+	tx.State.accept(values)
+	tx.goBack(takenOverPause)
+}
+
+func (s *State) accept(values []string) {
+	s.lastHolder |= holderBlock - 1 // even an empty catalog may be following one that issued some
+	s.Ownership.Foreign = false
+	s.Ownership.accepted = strings.Join(values, "\n") + "\n"
+}
+
+func (o *Ownership) accepts(bucket int, value string) bool {
+	lines := slices.Collect(strings.Lines(o.accepted))
+	return bucket < len(lines) && lines[bucket] == value+"\n"
+}
+
+// StopGranting ends this epoch's grants, and makes its later records final.
+func (tx *Tx) StopGranting() { tx.State.Ownership.stopping = true }
+
+// A Reading is what a leader has read from the buckets, and what it knows of itself.
+type Reading struct {
+	Values     []string // one for each bucket; empty where it said that there is no record
+	Epoch      string
+	Generation int
+	Waited     bool // the wait after a cold start is over
+}
+
+// A RecordWrite is a new value for the records. It may be written once the
+// decision that prepared it is committed.
+type RecordWrite struct {
+	Record
+	covers uint64
+}
+
+// JudgeRecords decides whether the records belong to this history. If they do,
+// and may be replaced, it prepares the next value.
+func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
+	o := &tx.State.Ownership
+	var missing, old bool
+	for bucket, value := range read.Values {
+		if value == "" {
+			missing = missing || o.founded && !o.accepts(bucket, value)
+			continue
+		}
+		record, err := ParseRecord(value)
+		if err != nil && !o.accepts(bucket, value) {
+			return RecordWrite{}, err
+		}
+		own := tx.inHistory(record)
+		if !own && !o.accepts(bucket, value) {
+			o.Foreign = true
+		}
+		writtenSinceStart := own && record.Number > o.startedAt
+		old = old || !writtenSinceStart && !record.Final
+		if record.Block > tx.State.serials.block() {
+			tx.State.serials.lowestBlock = max(tx.State.serials.lowestBlock, record.Block+1)
+		}
+	}
+	switch {
+	case o.Foreign:
+		return RecordWrite{}, ErrForeign
+	case missing:
+		return RecordWrite{}, ErrRecordMissing
+	}
+	if !slices.Contains(read.Values, "") {
+		o.founded = true
+		o.unchecked = false
+	}
+	if o.Waiting && old && !read.Waited {
+		return RecordWrite{}, ErrMustWait
+	}
+	o.number++
+	tx.put(epochKey(read.Epoch), &pointer{o.number})
+	next := Record{Epoch: read.Epoch, Number: o.number, Block: tx.State.serials.block(), Generation: read.Generation, Final: o.stopping}
+	return RecordWrite{Record: next, covers: tx.State.NextSerial()}, nil
+}
+
+// inHistory reports whether this history contains the commit that prepared a record.
+func (tx *Tx) inHistory(r Record) bool {
+	var last pointer
+	return tx.get(epochKey(r.Epoch), &last) && r.Number <= last.to
+}
+
+// A Covered is the proof that a commit has reached the record in every bucket.
+// Nothing is deleted without one. The zero value covers nothing.
+type Covered struct {
+	below uint64
+}
+
+// Covers reports whether a place in a queue was taken before that commit.
+func (c Covered) Covers(place uint64) bool { return place < c.below }
+
+// Later returns the one that covers more.
+func (c Covered) Later(other Covered) Covered { return Covered{max(c.below, other.below)} }
+
+// RecordWritten takes the news that every bucket has accepted a write.
+func (tx *Tx) RecordWritten(w RecordWrite) Covered {
+	o := &tx.State.Ownership
+	if w.Number <= o.startedAt { // an operator has taken over since it was prepared
+		return Covered{}
+	}
+	o.founded = true
+	o.unchecked = false
+	o.Waiting = false
+	o.accepted = ""
+	return Covered{below: w.covers}
+}

@@ -1,0 +1,183 @@
+package collector
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// lookAtOnce is how many layers the store is asked about side by side.
+const lookAtOnce = 256
+
+// lookForLayers is the first part of a recovery (I12). The lost commits may have
+// deleted any layer, and a listing may still show it, so the store is asked about
+// each one. Its progress outlasts errors and failovers.
+type lookForLayers struct {
+	*Collector
+	unasked []catalog.Layer // of the present page
+	through uint64          // the end of that page, or 0 if it is the last
+	inPage  bool
+}
+
+func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
+	if !l.inPage {
+		view := l.Arbiter.Committed()
+		state := view.State()
+		if state.Recovery.Walked() {
+			return time.Hour, view.Err() // the next recovery has an epoch of its own
+		}
+		if !state.MayWalk() {
+			return pollRest, nil
+		}
+		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
+		if view.Err() != nil {
+			return 0, view.Err()
+		}
+		l.unasked = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State != catalog.Sealed || l.Filler })
+		l.through = last
+		l.inPage = true
+	}
+	if len(l.unasked) > 0 {
+		return 0, l.askSome(ctx)
+	}
+	l.inPage = false
+	through := l.through
+	return 0, l.do(ctx, func(tx *catalog.Tx) {
+		if tx.State.Recovery.Walked() || !tx.State.MayWalk() {
+			return // this is a repetition, or an operator's takeover has begun another recovery
+		}
+		tx.Checkpoint(&tx.State.Reconcile, through, 0)
+		if through == 0 {
+			tx.Walked()
+		}
+	})
+}
+
+// askSome keeps the layers that the store gave no answer about, for the next step.
+func (l *lookForLayers) askSome(ctx context.Context) error {
+	some := l.unasked[:min(len(l.unasked), lookAtOnce)]
+	verdicts, err := l.Store.Present(ctx, some)
+	if err := l.reportMissing(ctx, some, verdicts); err != nil {
+		return err
+	}
+	l.unasked = slices.DeleteFunc(l.unasked, func(layer catalog.Layer) bool {
+		_, answered := verdicts[layer.ID]
+		return answered
+	})
+	if len(verdicts) > 0 {
+		return nil
+	}
+	return err
+}
+
+// reportMissing takes layers that were seen sealed. One is missing if the store has
+// since denied it, and the arbiter then still has it as sealed.
+func (c *Collector) reportMissing(ctx context.Context, layers []catalog.Layer, verdicts catalog.Verdicts) error {
+	var denied []ids.Layer
+	for _, l := range layers {
+		if present, answered := verdicts[l.ID]; answered && !present {
+			denied = append(denied, l.ID)
+		}
+	}
+	if len(denied) == 0 {
+		return nil
+	}
+	missing, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (missing []ids.Layer, _ error) {
+		for _, id := range denied {
+			if tx.ReportMissing(id) {
+				missing = append(missing, id)
+			}
+		}
+		return missing, nil
+	})
+	for _, id := range missing {
+		c.Log.Warn("the object of a sealed layer is missing", "layer", id)
+	}
+	return err
+}
+
+// lookAgain asks about the missing layers over and over, because a store's word that
+// an object is not there may be false (I13). It rests for longer after each pass.
+type lookAgain struct {
+	*Collector
+	after ids.Layer
+	known catalog.Losses
+	rest  time.Duration
+	due   time.Duration // what is left of that rest
+}
+
+func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
+	view := l.Arbiter.Committed()
+	losses := view.State().Losses
+	if losses.Missing+losses.Alarms == 0 || view.Err() != nil {
+		return slowRest, view.Err()
+	}
+	if losses != l.known {
+		l.known = losses
+		l.rest = 0
+		l.due = 0
+	}
+	if l.due > 0 {
+		l.due -= slowRest
+		return slowRest, nil
+	}
+	next, err := l.recheck(ctx, l.after)
+	l.after = next
+	if next != (ids.Layer{}) {
+		return 0, err
+	}
+	l.due = l.rest
+	l.rest = min(l.rest+slowRest, l.Config.ReconcileRest)
+	return slowRest, err
+}
+
+// recheck asks about one page of the missing layers. It returns where to go on, which
+// is zero at the end. Package settle asks about those of other shards.
+func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
+	view := c.Arbiter.Committed()
+	missing := view.MissingLayers(after, lookAtOnce)
+	if len(missing) == lookAtOnce {
+		next = missing[lookAtOnce-1]
+	}
+	var own []catalog.Layer
+	for _, id := range missing {
+		if l, err := view.Layer(id); err == nil {
+			own = append(own, l)
+		}
+	}
+	if len(own) == 0 || view.Err() != nil {
+		return next, view.Err()
+	}
+	verdicts, _ := c.Store.Present(ctx, own) // a layer that gets no answer stays missing
+	return next, c.do(ctx, func(tx *catalog.Tx) {
+		for _, l := range own {
+			if verdicts[l.ID] {
+				tx.ReportSeen(l.ID)
+			}
+		}
+	})
+}
+
+// AcceptLoss gives up one page of what an operator was shown.
+func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	// An object may have been put back since the operator was shown it.
+	if after, missing := catalog.MissingAfter(req.From); missing {
+		if _, err := c.recheck(ctx, after); err != nil {
+			return nil, err
+		}
+	}
+	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (*api.AcceptLossResponse, error) {
+		if err := tx.State.Serving(); err != nil {
+			return nil, err
+		}
+		if !tx.State.Recovery.Walked() {
+			return nil, catalog.ErrSettling
+		}
+		return &api.AcceptLossResponse{Next: tx.AcceptLoss(req.FoundBefore, req.From, c.Sizes.Batch)}, nil
+	})
+}

@@ -1,0 +1,144 @@
+package ownership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+)
+
+// GetOwnership says whether this history owns the shard. It answers in every state.
+func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*api.Ownership, error) {
+	state, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.State, error) { return *tx.State, nil })
+	if err != nil {
+		return nil, err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	reply := &api.Ownership{Shards: uint32(state.Shards), Records: o.values}
+	switch {
+	case state.Ownership.Foreign:
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+	case errors.Is(o.failure, catalog.ErrRecordMissing):
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_MISSING
+	case errors.Is(state.Serving(), catalog.ErrColdStart):
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
+	case state.Ownership.Waiting:
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_WAITING
+	default:
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
+	}
+	reply.Confirmed = !state.Ownership.Foreign && (!state.Ownership.Waiting || o.confirmed.Load())
+	reply.Problem = o.problem(reply.State)
+	return reply, nil
+}
+
+// problem returns what an operator should know, or nil. One false answer of the
+// store is not worth mentioning, and neither is the wait after a cold start.
+func (o *Owner) problem(state api.OwnershipState) *api.Problem {
+	const takeOver = "run tidemark force-start, which takes the bucket over (docs/operations.md, \"Another history owns the bucket\")"
+	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
+	switch {
+	case state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN:
+		return &api.Problem{
+			Kind:   "foreign_record",
+			What:   "it neither grants nor deletes, because another history of it owns the bucket: these disks are a copy or are old, or a second cluster uses the same bucket",
+			Advice: "turn this cluster off if it is the copy; if it is the best that is left, turn the other off and " + takeOver,
+		}
+	case state == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED:
+		return &api.Problem{
+			Kind:   "record_unread",
+			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
+			Advice: "if this lasts, mend the store; tidemark doctor tries it",
+		}
+	case o.failure == nil || unwritten <= 2*o.Period:
+		return nil
+	case state == api.OwnershipState_OWNERSHIP_STATE_MISSING:
+		return &api.Problem{
+			Kind:   "record_missing",
+			What:   "its ownership record is gone from a bucket, so it deletes nothing, and will grant nothing after a cold start",
+			Advice: "find out who deleted it, make sure that no other cluster uses the bucket, and " + takeOver,
+		}
+	case !errors.Is(o.failure, catalog.ErrMustWait):
+		return &api.Problem{
+			Kind:   "record_unwritten",
+			What:   fmt.Sprintf("it deletes nothing, because it has not been able to write its ownership record for %v (%v)", unwritten, o.failure),
+			Advice: "mend the store; tidemark doctor tries it",
+		}
+	case unwritten > (periodsToWait+2)*o.Period:
+		return &api.Problem{
+			Kind:   "record_waits_for_shards",
+			What:   "it has started cold, and deletes nothing while another shard is down or has a foreign record",
+			Advice: "mend that shard",
+		}
+	}
+	return nil
+}
+
+func (o *Owner) reason() error {
+	if o.failure == nil {
+		return errors.New("it is asking")
+	}
+	return o.failure
+}
+
+var errTakenOver = errors.New("an operator has had the shard take over the bucket")
+
+// TakeOver lets the shard replace exactly the records that an operator has seen.
+func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
+	now, err := o.GetOwnership(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	// This makes a repeated call harmless.
+	if now.State != api.OwnershipState_OWNERSHIP_STATE_FOREIGN && now.State != api.OwnershipState_OWNERSHIP_STATE_MISSING {
+		return &api.TakeOverResponse{}, nil
+	}
+	if len(now.Records) == 0 {
+		return nil, errors.New("the shard has yet to read its records")
+	}
+	if !slices.Equal(req.Records, now.Records) || strings.Contains(strings.Join(req.Records, ""), "\n") {
+		return nil, api.Errorf(api.InvalidArgument, "the records have changed, so the other history is still running; turn it off, and run the command again")
+	}
+	// Whatever the outcome, all that this epoch has in memory may be from before the takeover.
+	defer o.EndEpoch(errTakenOver)
+	o.Log.Warn("taking over the bucket, on an operator's word", "records", req.Records)
+	return decide(ctx, o, func(tx *catalog.Tx) (*api.TakeOverResponse, error) {
+		tx.TakeOver(req.Records)
+		return &api.TakeOverResponse{}, nil
+	})
+}
+
+// WriteFinalRecord comes before a clean stop that takes the shard's majority away. The
+// shard stops granting, so the record covers all that it has granted, and whoever
+// starts from these disks need not wait for a running original.
+func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordRequest) (*api.WriteFinalRecordResponse, error) {
+	o.mu.Lock()
+	if !o.stopped {
+		o.stopped = true
+		o.stoppedAt = o.Clock.Monotonic()
+	}
+	o.mu.Unlock()
+	o.Ask() // so that the chore notices if the shard runs on
+	reply, err := decide(ctx, o, func(tx *catalog.Tx) (*api.WriteFinalRecordResponse, error) {
+		tx.StopGranting()
+		return &api.WriteFinalRecordResponse{}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Another round may get between this one's read and its write.
+	const attempts = 3
+	for range attempts {
+		err = o.round(ctx)
+		if err == nil || errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+			return reply, nil
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,83 @@
+package ownership
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// claim gets the shard a block of serials, and shard 0 one of holder numbers,
+// whenever they are due (I14).
+func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
+	const rest = 200 * time.Millisecond
+	// A request that hangs is given up before the callers who wait for it do.
+	ctx, cancel := context.WithTimeout(ctx, DefaultPeriod)
+	defer cancel()
+	view := o.Arbiter.Committed()
+	state := view.State()
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	if lowest, due := state.WantsSerials(o.hasBlock); due {
+		return 0, o.claimSerials(ctx, lowest, state.Recovery.Unsettled())
+	}
+	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
+		return 0, o.claimHolders(ctx, lowest)
+	}
+	return rest, nil
+}
+
+func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool) (err error) {
+	if recovering {
+		lowest, err = o.aboveAllObjects(ctx, lowest)
+		if err != nil {
+			return err
+		}
+	}
+	block, err := o.Store.ClaimSerials(ctx, o.Shard, lowest)
+	if err != nil {
+		return err
+	}
+	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return tx.TakeSerials(block), nil })
+	o.hasBlock = o.hasBlock || taken
+	return err
+}
+
+// aboveAllObjects returns the first block from lowest on that is above every listed
+// layer. The claims make that needless, unless somebody has deleted them.
+func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, error) {
+	for {
+		from := make([]store.Cursor, ids.Spreads)
+		for spread := range from {
+			from[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: catalog.FirstSerial(lowest) - 1}, Spread: spread}
+		}
+		above := lowest
+		for _, page := range o.Store.ListEach(ctx, from) {
+			if page.Err != nil {
+				return 0, page.Err
+			}
+			for _, object := range page.Listed {
+				above = max(above, catalog.BlockOf(object.ID.Serial)+1)
+			}
+		}
+		if above == lowest {
+			return lowest, nil
+		}
+		lowest = above
+	}
+}
+
+func (o *Owner) claimHolders(ctx context.Context, lowest uint32) error {
+	block, err := o.Store.ClaimHolders(ctx, lowest)
+	if err != nil {
+		return err
+	}
+	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+		tx.TakeHolders(block)
+		return struct{}{}, nil
+	})
+	return err
+}

@@ -1,0 +1,231 @@
+// Package ownership keeps a shard's ownership records in the buckets, and claims
+// its blocks of IDs there. That is what keeps a copy of the catalog, or an old one,
+// from deleting live data (I14, I15). The rules are in catalog/ownership.go and
+// catalog/serials.go; this package carries out their reads and writes. It starts no
+// goroutine and never sleeps, so the simulation can run it.
+package ownership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// DefaultPeriod is how often an idle shard writes its record.
+const DefaultPeriod = 10 * time.Second
+
+const (
+	// A shard writes at most this many times in a period, because some stores
+	// allow only one write a second to a key.
+	writesPerPeriod = 10
+	// After a cold start, a shard waits for this many periods before it replaces
+	// a record. A running original writes in the first, and the copy's shards
+	// read that in the second.
+	periodsToWait = 3
+)
+
+// Store is the part of store.Layers that ownership uses. It cannot delete.
+type Store interface {
+	Generation() int
+	ReadRecords(ctx context.Context, shard ids.Shard) ([]store.Record, error)
+	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) error
+	ClaimSerials(ctx context.Context, shard ids.Shard, lowest uint64) (block uint64, err error)
+	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
+	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
+}
+
+// Options are what an Owner works with.
+type Options struct {
+	Shard   ids.Shard
+	Arbiter arbiter.Arbiter
+	Store   Store
+	Peers   api.PeerServiceClient
+	Clock   clock.Clock
+	Log     *slog.Logger
+	Period  time.Duration
+	// Epoch is a random value that no other epoch of any history has.
+	Epoch string
+	// EndEpoch has the shard begin a new epoch. It must not block.
+	EndEpoch func(why error)
+}
+
+// An Owner works for one epoch of one shard.
+type Owner struct {
+	Options
+	began         time.Duration
+	asked, claims chore.Bell
+	hasBlock      bool        // it belongs to the chore that claims
+	confirmed     atomic.Bool // the records were this history's after the wait
+
+	mu        sync.Mutex
+	covered   catalog.Covered
+	wanted    bool          // somebody waits for the next write
+	triedAt   time.Duration // when the last round began, if tried
+	tried     bool
+	writtenAt time.Duration // when a write last succeeded, or the epoch began
+	stoppedAt time.Duration // when the epoch stopped granting, if stopped
+	stopped   bool
+	values    []string // what the buckets last said
+	failure   error    // of the last round
+}
+
+// New returns an owner that does nothing until its chores run.
+func New(opts Options) *Owner {
+	now := opts.Clock.Monotonic()
+	return &Owner{Options: opts, began: now, writtenAt: now, asked: chore.NewBell(), claims: chore.NewBell()}
+}
+
+// Chores returns the owner's work.
+func (o *Owner) Chores() []chore.Chore {
+	return []chore.Chore{
+		{Name: "write the ownership record", Step: o.keepRecord, Bell: o.asked},
+		{Name: "claim IDs", Step: o.claim, Bell: o.claims},
+	}
+}
+
+// Covered returns the proof of this epoch's latest write.
+func (o *Owner) Covered() catalog.Covered {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.covered
+}
+
+// Ask has the record written soon, so that it covers all that is committed now.
+func (o *Owner) Ask() {
+	o.mu.Lock()
+	o.wanted = true
+	o.mu.Unlock()
+	o.asked.Ring()
+}
+
+var errNotStopped = errors.New("the shard wrote a final record, and then did not stop")
+
+// keepRecord makes a round when one is due.
+func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
+	if o.outlivedStop() {
+		o.EndEpoch(errNotStopped)
+		return o.Period, nil
+	}
+	if rest := o.untilRound(); rest > 0 {
+		return rest, nil
+	}
+	err := o.round(ctx)
+	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+		err = nil // both last for a while, and GetOwnership reports them
+	}
+	return o.Period / writesPerPeriod, err
+}
+
+// untilRound returns how long to rest, or else notes that a round begins.
+func (o *Owner) untilRound() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.Clock.Monotonic()
+	interval := o.Period
+	if o.wanted || o.failure != nil && !errors.Is(o.failure, catalog.ErrForeign) {
+		interval = o.Period / writesPerPeriod
+	}
+	if rest := o.triedAt + interval - now; o.tried && rest > 0 {
+		return rest
+	}
+	o.tried = true
+	o.triedAt = now
+	o.wanted = false
+	return 0
+}
+
+// outlivedStop reports whether the shard runs on after its final record, as it does
+// if another replica came back just as one stopped.
+func (o *Owner) outlivedStop() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.stopped && o.Clock.Monotonic()-o.stoppedAt > o.Period/2
+}
+
+// round reads the records, judges them in a commit, and replaces them. Rounds may
+// overlap, because each write is conditional on what its own round read.
+func (o *Owner) round(ctx context.Context) error {
+	// A request that hangs must not keep a running original from writing in time.
+	ctx, cancel := context.WithTimeout(ctx, max(o.Period, DefaultPeriod)/2)
+	defer cancel()
+	covered, err := o.replaceRecords(ctx)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if errors.Is(err, catalog.ErrForeign) && !errors.Is(o.failure, catalog.ErrForeign) {
+		o.Log.Error("alarm: another history of this shard owns the bucket; this one neither grants nor deletes", "records", o.values)
+	}
+	o.failure = err
+	if err == nil {
+		o.covered = o.covered.Later(covered)
+		o.writtenAt = o.Clock.Monotonic()
+	}
+	return err
+}
+
+func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
+	longEnough := o.Clock.Monotonic()-o.began >= periodsToWait*o.Period
+	waited := longEnough && o.allConfirm(ctx)
+	read, err := o.Store.ReadRecords(ctx, o.Shard)
+	if err != nil {
+		return catalog.Covered{}, err
+	}
+	reading := catalog.Reading{Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(), Waited: waited}
+	o.mu.Lock()
+	o.values = reading.Values
+	o.mu.Unlock()
+	write, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.RecordWrite, error) { return tx.JudgeRecords(reading) })
+	if longEnough && (err == nil || errors.Is(err, catalog.ErrMustWait)) {
+		o.confirmed.Store(true)
+	}
+	o.claims.Ring() // after a cold start, a claim waits for this verdict
+	if err != nil {
+		return catalog.Covered{}, err
+	}
+	if err := o.Store.WriteRecords(ctx, o.Shard, read, []byte(write.String())); err != nil {
+		return catalog.Covered{}, err
+	}
+	defer o.claims.Ring() // and at founding, for the write
+	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return tx.RecordWritten(write), nil })
+}
+
+// Values returns what each bucket said, with "" where it has no record.
+func Values(records []store.Record) []string {
+	values := make([]string, len(records))
+	for i, r := range records {
+		values[i] = string(r.Data)
+	}
+	return values
+}
+
+// allConfirm ends the wait after a cold start. One shard's record can look right to a
+// copy while another's does not, so every shard of the cluster must have found its own
+// after its own wait. A shard that does not answer may be the one that would not.
+func (o *Owner) allConfirm(ctx context.Context) bool {
+	if !o.Arbiter.Committed().State().Ownership.Waiting {
+		return true
+	}
+	for shard, shards := uint32(0), uint32(1); shard < shards; shard++ {
+		other, err := o.Peers.GetOwnership(ctx, &api.GetOwnershipRequest{Shard: shard})
+		if err != nil || !other.Confirmed {
+			return false
+		}
+		shards = max(shards, other.Shards)
+	}
+	return true
+}
+
+// decide goes before the collector's work, because grants may be waiting for it.
+func decide[T any](ctx context.Context, o *Owner, f func(*catalog.Tx) (T, error)) (T, error) {
+	return arbiter.Decide(ctx, o.Arbiter, arbiter.Grant, f)
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// These calls are about which history owns the bucket, and what it has lost.
+
+func (c calls) GetOwnership(ctx context.Context, req *api.GetOwnershipRequest) (*api.Ownership, error) {
+	return via(func(l *Local, ctx context.Context, req *api.GetOwnershipRequest) (*api.Ownership, error) {
+		return l.Owner.GetOwnership(ctx, req)
+	}, (*peer).GetOwnership).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) WriteFinalRecord(ctx context.Context, req *api.WriteFinalRecordRequest) (*api.WriteFinalRecordResponse, error) {
+	return via(func(l *Local, ctx context.Context, req *api.WriteFinalRecordRequest) (*api.WriteFinalRecordResponse, error) {
+		return l.Owner.WriteFinalRecord(ctx, req)
+	}, (*peer).WriteFinalRecord).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
+	return via(func(l *Local, ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
+		return l.Owner.TakeOver(ctx, req)
+	}, (*peer).TakeOver).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	return via(func(l *Local, ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+		return l.Collector.AcceptLoss(ctx, req)
+	}, (*peer).AcceptLoss).on(ctx, c, req.Shard, req)
+}
