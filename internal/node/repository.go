@@ -32,8 +32,13 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if name, _, _ := strings.Cut(string(text), " "); string(text) == repositoryFile(ids.Repository(name)) {
+	name, _, _ := strings.Cut(string(text), " ")
+	whole := repositoryFile(ids.Repository(name))
+	switch string(text) {
+	case whole:
 		return store.NewLayers(ids.Repository(name), buckets), nil
+	case strings.Replace(whole, dirFormat, "", 1):
+		return nil, fmt.Errorf("dir: %s was written by a version from before the first release, whose clusters cannot be upgraded; use an empty directory and an empty bucket", c.Dir)
 	}
 	var layers *store.Layers
 	if err := askStore(ctx, log, func(ctx context.Context) (err error) {
@@ -45,9 +50,12 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))
 }
 
+// dirFormat tells a directory from those of versions that kept no ownership records.
+const dirFormat = " format 2"
+
 // repositoryFile has a checksum, to tell damage from another repository's name.
 func repositoryFile(r ids.Repository) string {
-	return fmt.Sprintf("%s %08x\n", r, crc32.ChecksumIEEE([]byte(r)))
+	return fmt.Sprintf("%s %08x%s\n", r, crc32.ChecksumIEEE([]byte(r)), dirFormat)
 }
 
 // monitorBuckets stops the node if it was started with another repository's buckets.

@@ -19,7 +19,11 @@ import (
 // a mistake in its config would seal and delete layers in the wrong place.
 const markerKey = ownPrefix + "repository.json"
 
+// markerFormat is that of repositories with ownership records. Those before had none.
+const markerFormat = 2
+
 type marker struct {
+	Format     int            `json:"format"`
 	Repository ids.Repository `json:"repository"`
 	Founders   []string       `json:"founders"`
 	Bucket     int            `json:"bucket"`
@@ -82,6 +86,7 @@ func markUnused(ctx context.Context, bucket Bucket, m marker) error {
 
 // createMarker succeeds if somebody else has been quicker.
 func createMarker(ctx context.Context, bucket Bucket, m marker) error {
+	m.Format = markerFormat
 	text, _ := json.Marshal(m)
 	err := bucket.Create(ctx, markerKey, text)
 	if errors.Is(err, ErrExists) {
@@ -123,7 +128,14 @@ func readMarker(ctx context.Context, bucket Bucket) (m marker, err error) {
 	if err != nil {
 		return m, err
 	}
-	return m, json.Unmarshal(text, &m)
+	if err := json.Unmarshal(text, &m); err != nil {
+		return m, err
+	}
+	if m.Repository != "" && m.Format != markerFormat {
+		return m, fmt.Errorf("%w: its repository has format %d, and this version reads only format %d; use the version that made it, or an empty bucket",
+			ErrForeign, m.Format, markerFormat)
+	}
+	return m, nil
 }
 
 // ownedKey matches a key that names its repository.
