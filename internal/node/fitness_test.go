@@ -39,7 +39,7 @@ func TestAnUnreadableFormatMakesTheNodeUnfit(t *testing.T) {
 	if got := after(errors.New("a commit timed out")); got != cluster.Unimpaired {
 		t.Errorf("after an ordinary error, the impairment is %d", got)
 	}
-	_, err := catalog.Load(futureRows{}, 0)
+	_, err := catalog.Load(futureRows{})
 	if got := after(err); got != cluster.NoService || len(n.health.Problems()) != 1 {
 		t.Errorf("after %q, the impairment is %d and the problems are %v", err, got, n.health.Problems())
 	}

@@ -1,0 +1,418 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// These tests are about I13 to I15: a catalog that is a copy, or has forgotten
+// something, or is lied to by the store, must delete nothing that is live.
+
+// recordEvery makes the wait after a cold start three seconds.
+const recordEvery = time.Second
+
+// A liar is a proxy that tells the nodes that some objects do not exist.
+type liar struct {
+	denies atomic.Pointer[func(*http.Request) bool]
+}
+
+func (l *liar) deny(which func(*http.Request) bool) { l.denies.Store(&which) }
+func (l *liar) stop()                               { l.denies.Store(nil) }
+
+func (l *liar) front(t *testing.T, store string) string {
+	target, err := url.Parse(store)
+	check(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if denies := l.denies.Load(); denies != nil && (*denies)(req) {
+			http.NotFound(w, req)
+			return
+		}
+		proxy.ServeHTTP(w, req)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func startOwned(t *testing.T, o local.Options) (*world, *liar) {
+	l := &liar{}
+	o.Configure = func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Collector = config.Collector{TokenWindow: time.Hour, MarkRest: 200 * time.Millisecond, ReconcileRest: 200 * time.Millisecond}
+		c.Testing.RecordEvery = recordEvery
+		c.Stores[0].URL = l.front(t, c.Stores[0].URL)
+	}
+	return enter(t, localtest.Start(t, o)), l
+}
+
+func (w *world) startAll() {
+	for _, node := range w.cluster.Nodes() {
+		w.check(node.Start())
+	}
+}
+
+func (w *world) killAll() {
+	for _, node := range w.cluster.Nodes() {
+		node.Kill()
+	}
+}
+
+// copyDirs copies the nodes' directories while no node runs.
+func (w *world) copyDirs(suffix string) {
+	for _, node := range w.cluster.Nodes() {
+		w.check(exec.Command("cp", "-a", node.Dir, node.Dir+suffix).Run())
+	}
+}
+
+// swapDirs exchanges the nodes' directories with their copies.
+func (w *world) swapDirs(suffix string) {
+	for _, node := range w.cluster.Nodes() {
+		w.check(os.Rename(node.Dir, node.Dir+".aside"))
+		w.check(os.Rename(node.Dir+suffix, node.Dir))
+		w.check(os.Rename(node.Dir+".aside", node.Dir+suffix))
+	}
+}
+
+func (w *world) waitForOwnership(state api.OwnershipState) {
+	w.Helper()
+	for shard := range w.topology().Leaders {
+		eventually(w, fmt.Sprint("shard ", shard, " is ", state), func() bool { return w.collector(shard).Ownership.State == state })
+	}
+}
+
+func (w *world) publishMany(n int) (all []saved) {
+	for range n {
+		all = append(all, w.publish("", 1))
+	}
+	return all
+}
+
+// outlastTheWait gives a shard that has started cold time to do its worst.
+func outlastTheWait() { time.Sleep(6 * recordEvery) }
+
+func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	held := w.publishOnEveryShard()
+	w.killAll()
+	w.copyDirs(".copy")
+	w.startAll()
+	// In the copy these have no hold, and the others no row.
+	for _, s := range held {
+		w.pin(s.Id)
+	}
+	later := w.publishMany(20)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+
+	w.killAll()
+	w.swapDirs(".copy")
+	w.startAll()
+	w.waitForStatus(1, "another history of it owns the bucket", "force-start")
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
+	w.expect(w.metrics()["tidemark_shard_problem"] == 2, "the alert has nothing to fire on")
+	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), held[0].Id), api.Unavailable)
+	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: held[1].Id}})
+	w.wantError(err, api.Unavailable)
+	outlastTheWait()
+	w.wantStored(slices.Concat(held, later)...)
+
+	// The original needs no operator afterwards.
+	w.killAll()
+	w.swapDirs(".copy")
+	w.startAll()
+	w.waitForStatus(0, "All is well")
+	w.delete(later[0])
+	w.waitUntilGone(later[0].layers...)
+	for _, s := range later[1:] {
+		w.restore(s)
+	}
+}
+
+func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	kept := w.publishOnEveryShard()
+	returned := w.publish("", 2)
+	w.killAll()
+	w.copyDirs(".old")
+	w.startAll()
+	lost := w.publishMany(10)
+	lostHold := w.pin(kept[0].Id)
+	newcomer := w.register("newcomer", "first")
+	w.delete(returned)
+	w.waitUntilGone(returned.layers...)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+	w.killAll()
+	w.swapDirs(".old")
+	w.startAll()
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
+	w.wantText(w.cli(1, "force-start"), "takes over", "nothing was changed")
+	w.cli(0, "force-start", "--yes")
+
+	// The snapshot that has come back has no bytes, and is neither listed nor pinned.
+	w.wantText(w.cli(5, "fsck"), returned.layers[0].Id, returned.layers[1].Id)
+	for s, err := range w.sdk.Snapshots(w.ctx, w.namespace()) {
+		w.expect(err == nil && s.Id != returned.Id, s)
+	}
+	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: returned.Id}})
+	w.wantError(err, api.Unavailable)
+	w.wantText(w.cli(2, "gc", "resume"), "accept-loss")
+	w.waitForStatus(1, "never issued", "missing")
+
+	// No ID is issued twice.
+	w.expect(w.register("another", "first").ID() != newcomer.ID(), "two hosts to have one ID")
+	for _, s := range w.publishMany(20) {
+		w.expect(!slices.ContainsFunc(lost, func(l saved) bool { return l.Id == s.Id || l.Head == s.Head }), s)
+		w.expect(w.pin(kept[0].Id).ID() != lostHold.ID(), "a hold's ID to be issued twice")
+	}
+
+	w.wantText(w.cli(1, "gc", "accept-loss"), "Missing layers: 2", "unaccounted for: 10", "nothing was changed")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	outlastTheWait()
+	w.wantStored(lost...)
+	w.cli(0, "gc", "resume")
+	for _, s := range lost {
+		w.waitUntilGone(s.layers...)
+	}
+	w.cli(0, "fsck")
+	w.waitForStatus(0, "All is well")
+	for _, s := range kept {
+		w.restore(s)
+	}
+}
+
+func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	kept := w.publishOnEveryShard()
+	nodes := w.cluster.Nodes()
+	time.Sleep(time.Second) // so that the first node has them
+	nodes[0].Kill()
+	forgotten := w.publishMany(20)
+	for _, node := range nodes[1:] {
+		node.Kill()
+		w.check(os.RemoveAll(node.Dir))
+	}
+	w.startAll()
+	w.waitForStatus(1, "deletion is paused")
+	outlastTheWait()
+	w.wantStored(forgotten...)
+
+	// Whether a takeover is needed depends on whether the lost commits reached the record.
+	_ = w.command(localtest.Binary(w), "force-start", "--yes").Run()
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "resume")
+	w.waitForMarks()
+	outlastTheWait()
+	w.wantStored(forgotten...)
+	w.waitForStatus(1, "never issued")
+	for _, s := range kept {
+		w.restore(s)
+	}
+}
+
+func TestEmptyDisksAndFalse404sFoundNothing(t *testing.T) {
+	t.Parallel()
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	all := w.publishMany(20)
+	node := w.cluster.Nodes()[0]
+	node.Kill()
+	w.check(os.RemoveAll(node.Dir))
+	store.deny(func(req *http.Request) bool { return req.Method == http.MethodGet && strings.Contains(req.URL.Path, "/owners/") })
+	w.check(node.Start())
+	eventually(w, "shard 0 is founded again, and cannot create its record", func() bool {
+		status, err := w.sdk.Raw().GetCollector(w.within(time.Second), &api.GetCollectorRequest{})
+		return err == nil && status.Ownership.State == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
+	})
+	outlastTheWait()
+	store.stop()
+	w.waitForStatus(1, "another history of it owns the bucket")
+	outlastTheWait()
+	w.wantStored(all...)
+}
+
+func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	all := w.publishMany(10)
+
+	// The twin has the same file, but for where it listens, and reads the bucket as
+	// it was before the first had created its record.
+	var founding atomic.Bool
+	founding.Store(true)
+	earlier := &liar{}
+	earlier.deny(func(req *http.Request) bool {
+		if strings.Contains(req.URL.Path, "/owners/") && req.Method == http.MethodPut {
+			founding.Store(false)
+		}
+		return founding.Load() && strings.Contains(req.URL.Path, "/owners/")
+	})
+	twin, err := config.Load(w.cluster.Nodes()[0].Config)
+	w.check(err)
+	free := httptest.NewServer(nil)
+	free.Close()
+	twin.Listen = free.Listener.Addr().String()
+	twin.Dir = t.TempDir()
+	twin.Stores[0].URL = earlier.front(t, w.store.URL)
+	file := filepath.Join(t.TempDir(), "twin.toml")
+	w.check(twin.Save(file))
+	serve := w.command(localtest.Binary(t), "serve", "--config", file)
+	w.check(serve.Start())
+	defer serve.Wait()
+	defer serve.Process.Kill()
+
+	admin := api.NewAdminServiceClient(http.DefaultClient, free.URL)
+	eventually(w, "the twin has stopped", func() bool {
+		status, _ := admin.GetCollector(w.ctx, &api.GetCollectorRequest{})
+		return status.GetOwnership().GetState() == api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+	})
+	outlastTheWait()
+	for _, s := range all {
+		w.restore(s)
+	}
+	w.waitForStatus(0, "All is well")
+}
+
+func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
+	t.Parallel()
+	w, store := startOwned(t, local.Options{Nodes: 3, Shards: 1})
+	all := w.publishMany(100)
+	survivor := w.killFollowers()
+	w.waitUntilStalled(survivor.URL)
+	store.deny(func(req *http.Request) bool { return strings.Contains(req.URL.Path, "/layers/") && rand.N(4) > 0 })
+	w.cli(0, "force-start", "--yes")
+	eventually(w, "some layers seem to be missing", func() bool { return w.collector(0).Losses.MissingLayers > 0 })
+	store.stop()
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "resume")
+	w.waitForMarks()
+	for _, s := range all {
+		w.restore(s)
+	}
+}
+
+func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	kept, garbage := w.publish("", 1), w.publish("", 1)
+	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/0"))
+	w.expect(err == nil && len(records) == 1, records)
+	eventually(w, "the shard misses its record", func() bool {
+		_ = os.Remove(records[0]) // a write may be on its way
+		return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
+	})
+	w.delete(garbage)
+	w.waitForStatus(1, "its ownership record is gone")
+	w.restore(kept)
+	w.wantStored(garbage)
+	w.cli(0, "force-start", "--yes")
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "resume")
+	w.waitUntilGone(garbage.layers...)
+	w.restore(kept)
+}
+
+// The wait is as long as in production here, so a shard that waited would be seen to.
+func TestOnlyAnUncleanStopIsFollowedByTheWait(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 2, time.Hour))
+	garbage := w.publishOnEveryShard()
+	for _, node := range w.cluster.Nodes() {
+		node.Stop()
+	}
+	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/*"))
+	w.expect(err == nil && len(records) == 2, records)
+	for _, path := range records {
+		text, err := os.ReadFile(path)
+		w.expect(err == nil && strings.Contains(string(text), `"final":true`), string(text))
+	}
+	w.startAll()
+	w.delete(garbage[0])
+	w.waitUntilGone(garbage[0].layers...)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+
+	w.killAll()
+	w.startAll()
+	w.delete(garbage[1])
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_WAITING)
+	w.waitForMarks()
+	w.wantStored(garbage[1])
+	w.restore(w.publish("", 1))
+}
+
+func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1})
+	kept := w.publish("", 1)
+	bucket := w.cluster.Stores()[0]
+	bucket.Kill()
+	leader := w.leaderOf(0)
+	for _, node := range w.cluster.Nodes() {
+		if node.URL == leader {
+			node.Kill()
+		}
+	}
+	hold := w.pin(kept.Id)
+	_, err := w.host.AddLayers(w.within(time.Second), kept.Head, client.Bytes("disk", []byte("x")))
+	w.wantError(err, api.Unavailable)
+	w.restart(bucket)
+	w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))
+	w.restore(w.publish(kept.Head, 1))
+}
+
+// Each layer of a chain used to start its wait when its child had gone.
+func TestGarbageIsAsOldAsItsChainsLastReference(t *testing.T) {
+	t.Parallel()
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	chain := w.publish("", 3)
+	w.cli(0, "gc", "pause")
+	w.delete(chain)
+	deleted := time.Now()
+	time.Sleep(2 * time.Second)
+	var batches atomic.Int32
+	store.deny(func(req *http.Request) bool { return req.URL.Query().Has("delete") && batches.Add(1) > 1 })
+	w.cli(0, "gc", "resume")
+	w.waitUntilGone(chain.layers[2])
+	waited := time.Since(deleted)
+	w.expect(w.collector(0).OldestGarbageMs >= waited.Milliseconds()-1, w.collector(0))
+}
+
+func TestTheFilesOfAnUnreleasedVersionAreRefused(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	node := w.cluster.Nodes()[0]
+	name := w.topology().Repository
+	node.Stop()
+	w.check(os.WriteFile(filepath.Join(node.Dir, "repository"), fmt.Appendf(nil, "%s %08x\n", name, crc32.ChecksumIEEE([]byte(name))), 0o600))
+	w.wantText(w.cli(1, "serve", "--config", node.Config), "cannot be upgraded")
+
+	w.check(os.RemoveAll(node.Dir))
+	marker := objectPath(w.store, "tidemark/repository.json")
+	text, err := os.ReadFile(marker)
+	w.check(err)
+	w.check(os.WriteFile(marker, []byte(strings.Replace(string(text), `"format":2,`, `"former":2,`, 1)), 0o600))
+	w.wantText(w.cli(1, "serve", "--config", node.Config), "reads only format 2")
+}
