@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // A crowd forks a few families across shards and deletes at random, and records
@@ -118,6 +119,8 @@ func TestRestoreAfterChurn(t *testing.T) {
 	}()
 	c.crashLeaderOf(1)
 	c.check(<-settled)
+	_ = c.command(localtest.Binary(t), "fsck").Run() // it finds the layers that were deleted after the backup
+	c.cli(0, "gc", "accept-loss", "--yes")
 	c.cli(0, "fsck")
 	c.cli(0, "gc", "resume", "--restored", "--yes")
 	c.host = c.register(t.Name(), "first")

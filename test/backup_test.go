@@ -137,7 +137,7 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	s.happen()
 	s.restoreFrom(backupID)
 
-	// Before fsck it grants nothing, and cannot be made to delete.
+	// Until it has settled it grants nothing, and cannot be made to delete.
 	once := api.NewRepositoryServiceClient(http.DefaultClient, s.cluster.Nodes()[0].URL)
 	eventually(t, "a pin is told why it must wait", func() bool {
 		holder := s.register(t.Name(), "first").ID()
@@ -145,13 +145,16 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 		if err == nil {
 			t.Fatal("it was granted")
 		}
-		return strings.Contains(err.Error(), "not settled")
+		return strings.Contains(err.Error(), "is settling")
 	})
-	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "not settled")
+	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "is settling")
+	s.wantText(s.cli(5, "fsck"), s.emptied.Head, s.unknown.Head)
+	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "accept-loss")
+	s.cli(0, "gc", "accept-loss", "--yes")
 	s.cli(0, "fsck")
 	s.wantText(s.cli(2, "gc", "resume"), "--restored")
 
-	// The newcomer's number is issued again, and must not make it somebody else.
+	// No later host may pass for the newcomer.
 	old := s.host
 	other := s.register("other", "first")
 	if s.host = s.register(t.Name(), "first"); other.ID() == s.newcomer.ID() {

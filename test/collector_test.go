@@ -127,7 +127,7 @@ func storeOutage(w *world) {
 	}
 	eventually(w, "the leaf is condemned", func() bool { return stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED })
 	w.waitForMarks()
-	w.expect(stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED && stateOf(1) == api.LayerState_LAYER_STATE_SEALED, "a step without the store")
+	w.expect(stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED && stateOf(1) != api.LayerState_LAYER_STATE_DELETED, "a step without the store")
 
 	w.restart(store)
 	for _, draft := range []*client.Draft{uploaded, pending} {

@@ -241,7 +241,9 @@ func TestEmptyDisksAndFalse404sFoundNothing(t *testing.T) {
 	node := w.cluster.Nodes()[0]
 	node.Kill()
 	w.check(os.RemoveAll(node.Dir))
-	store.deny(func(req *http.Request) bool { return req.Method == http.MethodGet && strings.Contains(req.URL.Path, "/owners/") })
+	store.deny(func(req *http.Request) bool {
+		return req.Method == http.MethodGet && strings.Contains(req.URL.Path, "/owners/")
+	})
 	w.check(node.Start())
 	eventually(w, "shard 0 is founded again, and cannot create its record", func() bool {
 		status, err := w.sdk.Raw().GetCollector(w.within(time.Second), &api.GetCollectorRequest{})

@@ -25,7 +25,7 @@ and have hosts pin again what they use, before "tidemark gc resume".`
 // takeOver is the second half of force-start. It finds the shards that their ownership
 // records have stopped, shows the records, and has the shards accept them.
 func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(ids.Shard) bool, forced []ids.Shard) (bool, error) {
-	shards, err := r.awaitVerdicts(ctx, forced)
+	shards, err := r.awaitVerdicts(ctx, cmd, forced)
 	if err != nil {
 		return false, err
 	}
@@ -61,9 +61,11 @@ func stoppedByRecord(owner *api.Ownership) bool {
 	return state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN || state == api.OwnershipState_OWNERSHIP_STATE_MISSING
 }
 
-// awaitVerdicts returns every shard's status, once those that were just forced have read their records.
-func (r *remote) awaitVerdicts(ctx context.Context, forced []ids.Shard) ([]*api.ShardStatus, error) {
-	for {
+// awaitVerdicts returns every shard's status, once those that were just forced have
+// read their records. It does not wait for a bucket that is down.
+func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, forced []ids.Shard) ([]*api.ShardStatus, error) {
+	const patience = 15 * time.Second
+	for began := time.Now(); ; {
 		status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
 		if err != nil {
 			return nil, err
@@ -78,8 +80,8 @@ func (r *remote) awaitVerdicts(ctx context.Context, forced []ids.Shard) ([]*api.
 		if i < 0 {
 			return status.Shards, nil
 		}
-		if !clock.Sleep(ctx, 200*time.Millisecond) {
-			return nil, fmt.Errorf("shard %d was forced to start, but has yet to read its ownership record; see tidemark status, and run this again if it says so", forced[i])
-		}
-	}
+		if time.Since(began) > patience || !clock.Sleep(ctx, 200*time.Millisecond) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Shard %d has yet to read its ownership record. See tidemark status, and run this again if it says so.\n", forced[i])
+			return status.Shards, nil
+			}
 }

@@ -22,8 +22,8 @@ func (c *Cluster) AwaitShards(ctx context.Context, node *Process) error {
 	admin := api.NewAdminServiceClient(&http.Client{Timeout: probeTimeout, Transport: transport}, scheme+node.Listen)
 	for shard := range uint32(c.plan.Shards) {
 		for {
-			_, err := admin.GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
-			if err == nil {
+			status, err := admin.GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
+			if err == nil && status.Ownership.State != api.OwnershipState_OWNERSHIP_STATE_UNCHECKED {
 				break
 			}
 			if !node.Running() || !clock.Sleep(ctx, 25*time.Millisecond) {
