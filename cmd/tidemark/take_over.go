@@ -83,5 +83,6 @@ func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, forced [
 		if time.Since(began) > patience || !clock.Sleep(ctx, 200*time.Millisecond) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Shard %d has yet to read its ownership record. See tidemark status, and run this again if it says so.\n", forced[i])
 			return status.Shards, nil
-			}
+		}
+	}
 }

@@ -23,27 +23,33 @@ type Keepers struct {
 // Keepers reads up to limit references of each kind. For a layer of another
 // shard, they are those of this shard's link to it.
 func (v *View) Keepers(id ids.Layer, limit int) (k Keepers) {
+	serials := func(prefix key) (found []uint64) {
+		v.scan(prefix, prefix.end(), limit+1, func(k key, _ []byte) { found = append(found, k.lastSerial()) })
+		k.More = k.More || len(found) > limit
+		return found[:min(len(found), limit)]
+	}
+	addChildren := func(prefix key) {
+		for _, serial := range serials(prefix) {
+			k.Children = append(k.Children, v.layerID(serial))
+		}
+	}
 	if id.Shard != v.shard {
+		for _, dying := range serials(dyingToKey(id)) {
+			addChildren(in(tableDyingChild).serial(dying))
+		}
 		link, found := v.linkTo(id)
 		if !found {
 			return k
 		}
 		id = link.ID
 	}
-	serials := func(prefix key) (found []uint64) {
-		v.scan(prefix, prefix.end(), limit+1, func(k key, _ []byte) { found = append(found, k.lastSerial()) })
-		k.More = k.More || len(found) > limit
-		return found[:min(len(found), limit)]
-	}
 	for _, serial := range serials(in(tableKeeper).serial(id.Serial).tag(byHead)) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.shard, Serial: serial}); err == nil {
 			k.Snapshots = append(k.Snapshots, s)
 		}
 	}
-	children := serials(in(tableKeeper).serial(id.Serial).tag(byChild))
-	for _, serial := range append(children, serials(in(tableDyingChild).serial(id.Serial))...) {
-		k.Children = append(k.Children, v.layerID(serial))
-	}
+	addChildren(in(tableKeeper).serial(id.Serial).tag(byChild))
+	addChildren(in(tableDyingChild).serial(id.Serial))
 	for _, serial := range serials(in(tableHeld).serial(id.Serial)) {
 		if h := (Hold{ID: ids.Hold{Holder: linkHolder, Serial: serial}}); v.get(holdKey(h.ID), &h) {
 			k.Links = append(k.Links, h.Token.Shard())
