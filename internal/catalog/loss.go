@@ -43,7 +43,7 @@ type finding struct {
 	foundAt uint64 // a serial, so that an operator accepts only what was shown
 	size    int64
 	alarm   bool
-	damaged bool // its bytes were read and are wrong, so a HEAD cannot clear it
+	damaged bool // its bytes could not be read, so a HEAD cannot clear it
 }
 
 func (f *finding) fields(c *codec) {
@@ -86,7 +86,7 @@ func (v *View) Unaccounted(id ids.Layer) bool { return v.has(unaccountedKey(id.S
 // reports whether the layer is still sealed, so that the object should be.
 func (tx *Tx) ReportMissing(id ids.Layer) bool { return tx.report(id, finding{}) }
 
-// ReportLost is ReportMissing for an object whose bytes were read and are wrong.
+// ReportLost is ReportMissing for an object whose bytes are wrong or cannot be read.
 func (tx *Tx) ReportLost(id ids.Layer) bool { return tx.report(id, finding{damaged: true}) }
 
 func (tx *Tx) report(id ids.Layer, f finding) bool {
@@ -103,9 +103,9 @@ func (tx *Tx) report(id ids.Layer, f finding) bool {
 func (tx *Tx) markMissing(id ids.Layer, f finding) {
 	var known finding
 	if tx.get(missingKey(id), &known) {
-		f.alarm = f.alarm && known.alarm
-		f.damaged = f.damaged || known.damaged
-		if known.alarm == f.alarm && known.damaged == f.damaged {
+		// What recovery has found stays as it is. If the object comes back with
+		// wrong bytes, the scrub raises an alarm then.
+		if !known.alarm || f.alarm && (known.damaged || !f.damaged) {
 			return
 		}
 		tx.unmarkMissing(id)
@@ -137,10 +137,18 @@ func (tx *Tx) unmarkMissing(id ids.Layer) {
 
 // ReportSeen takes the news that a missing layer's object has been seen.
 func (tx *Tx) ReportSeen(id ids.Layer) {
-	var f finding
-	if tx.get(missingKey(id), &f) && !f.damaged {
+	if !tx.Damaged(id) {
 		tx.unmarkMissing(id)
 	}
+}
+
+// ReportIntact takes the news that a layer's bytes have been read, and are right.
+func (tx *Tx) ReportIntact(id ids.Layer) { tx.unmarkMissing(id) }
+
+// Damaged reports whether a layer is missing because its bytes could not be read.
+func (v *View) Damaged(id ids.Layer) bool {
+	var f finding
+	return v.get(missingKey(id), &f) && f.damaged
 }
 
 // MissingLayers lists the missing layers that come after one, other shards' too.

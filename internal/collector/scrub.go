@@ -170,7 +170,8 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 
 // Chores returns the two passes of the background scrub. Reading the ends of
 // objects is cheap, so that pass comes round far sooner than the other.
-func (s *Scrubber) Chores() (chores []chore.Chore) {
+func (s *Scrubber) Chores() []chore.Chore {
+	chores := []chore.Chore{{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step}}
 	if rate := s.Config.ScrubLayers; rate > 0 {
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(catalog.Layer) float64 { return 1 / rate }}
 		chores = append(chores, chore.Chore{Name: "scrub the ends of objects", Step: pass.step})
@@ -182,6 +183,37 @@ func (s *Scrubber) Chores() (chores []chore.Chore) {
 		chores = append(chores, chore.Chore{Name: "scrub whole layers", Step: pass.step})
 	}
 	return chores
+}
+
+// reread goes round the layers that were reported lost. The store's denials may have
+// been false, or an operator may have put the objects back (I13).
+type reread struct {
+	*Scrubber
+	after ids.Layer
+}
+
+func (r *reread) step(ctx context.Context) (time.Duration, error) {
+	view := r.Arbiter.Committed()
+	missing := view.MissingLayers(r.after, 1)
+	if len(missing) == 0 {
+		r.after = ids.Layer{}
+		return max(r.Config.ReconcileRest/10, slowRest), view.Err()
+	}
+	id := missing[0]
+	layer, err := view.Layer(id)
+	if err != nil || !view.Damaged(id) {
+		r.after = id
+		return 0, view.Err()
+	}
+	verdicts, err := r.Reader.ReadAll(ctx, []catalog.Layer{layer})
+	if errors.Is(err, store.ErrUnfinished) {
+		return 0, nil
+	}
+	r.after = id
+	if !verdicts[id] {
+		return pollRest, nil
+	}
+	return 0, r.do(ctx, func(tx *catalog.Tx) { tx.ReportIntact(id) })
 }
 
 // A scrub goes round a shard's layers, one at a time.
