@@ -27,6 +27,9 @@ type gate struct {
 
 	welcomed uint8 // these campaigns have let the newcomer in
 	followed uint8 // it has acknowledged something to these, in any of its runs
+
+	wiped      uint8 // disks, in the shapes of gate_starts.go
+	rolledBack bool  // likewise
 }
 
 const (
@@ -42,8 +45,9 @@ type replica struct {
 	odd         bool  // it is the one that joins or leaves
 	term, floor uint8 // a floor is a position
 	log         entries
-	knows       bool // its log says that the new list is committed
-	shuns       bool // it has heard so, and ignores the replica that has left
+	refill      uint8 // the floor that it must reach, having begun with an empty log
+	knows       bool  // its log says that the new list is committed
+	shuns       bool  // it has heard so, and ignores the replica that has left
 
 	restart uint8   // its number plus one, while the replica is at the gate
 	barrier entries // written for it since it stopped
@@ -75,26 +79,33 @@ type shape struct {
 	leap uint8
 	// oneByOne lets anything happen between the answers to a muster.
 	oneByOne bool
+	// loses lets the disks lose committed writes, in these ways (gate_starts.go).
+	loses losses
 }
 
 var shapes = map[string]shape{
-	"gate3":          {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"gate3busy":      {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
-	"gate5":          {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
-	"gate1to2":       {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
-	"gate3to4":       {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
-	"gate4to3":       {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
-	"gateNew3":       {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
-	"gateNew4":       {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"largeNew4":      {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"large3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
-	"large3slow":     {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
-	"large5":         {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"large5terms":    {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
-	"large3to4":      {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
-	"large3to4terms": {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
-	"large4to3":      {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
-	"large4to5":      {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"gate3":           {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"gate3busy":       {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
+	"gate5":           {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
+	"gate1to2":        {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
+	"gate3to4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
+	"gate4to3":        {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"gateNew3":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
+	"gateNew4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"starts3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"starts3old":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
+	"largeStarts4to3": {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
+	"largeStarts3to4": {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
+	"starts5":         {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"largeNew4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"large3":          {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
+	"large3slow":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
+	"large5":          {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"large5terms":     {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
+	"large3to4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
+	"large3to4terms":  {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"large4to3":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
+	"large4to5":       {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
 }
 
 // start has a leader whose first entry is on every disk.
@@ -121,6 +132,7 @@ func (sh shape) next(s gate, emit step[gate]) {
 		if r.restart == 0 {
 			sh.raft(s, i, tidied)
 			sh.stop(s, i, tidied)
+			sh.refillPartly(s, i, tidied)
 		} else {
 			sh.vouch(s, i, tidied)
 			sh.welcome(s, i, tidied)
@@ -160,13 +172,30 @@ func (sh shape) wouldVote(s *gate, r, c replica) bool {
 	return r.restart == 0 && s.position(c.log) >= max(s.position(r.log), r.floor) && !(r.shuns && c.odd)
 }
 
+// termsToStandIn has a leap to above every running replica too, in the shapes where a
+// muster raises the term by more than failed elections would.
+func (sh shape) termsToStandIn(s *gate, c replica) (terms []uint8) {
+	if s.stood == sh.campaigns || !sh.mayStand(s, c) {
+		return nil
+	}
+	for leap := range sh.leap {
+		terms = append(terms, c.term+leap+1)
+	}
+	for _, r := range s.replicas[:sh.replicas] {
+		if sh.loses != 0 && r.restart == 0 && r.term>>coldStartShift > c.term>>coldStartShift {
+			terms = append(terms, r.term+1)
+		}
+	}
+	return terms
+}
+
 // raft offers the steps of a replica that runs.
 func (sh shape) raft(s gate, i int, emit step[gate]) {
 	r := s.replicas[i]
-	for leap := uint8(1); leap <= sh.leap && s.stood < sh.campaigns && sh.mayStand(&s, r); leap++ {
+	for _, term := range sh.termsToStandIn(&s, r) {
 		n, k := s, int(s.stood)
 		me := &n.replicas[i]
-		me.term, me.runs, me.voted = r.term+leap, 1<<k, r.voted|1<<k
+		me.term, me.runs, me.voted = term, 1<<k, r.voted|1<<k
 		n.campaigns[k].term, n.stood = me.term, s.stood+1
 		violation := sh.count(&n, i)
 		emit("stand", k, false, n, violation)
@@ -233,7 +262,7 @@ func (sh shape) count(s *gate, i int) (violation string) {
 	c := &s.replicas[i]
 	k := bits.TrailingZeros8(c.runs)
 	if !s.campaigns[k].elected && sh.majority(s, c.knows, func(r replica) bool { return r.voted&c.runs != 0 }) {
-		if slices.ContainsFunc(s.campaigns[:], func(other campaign) bool { return other.elected && other.term == c.term }) {
+		if slices.ContainsFunc(s.campaigns[:], func(other campaign) bool { return other.elected && other.term == c.term }) && s.wiped == 0 && !s.rolledBack {
 			return twoLeaders
 		}
 		s.append(i, 1<<(2*k))
@@ -241,10 +270,16 @@ func (sh shape) count(s *gate, i int) (violation string) {
 	}
 	for e := 2 * k; e < 2*k+2; e++ {
 		if c.log&^s.counted&(1<<e) != 0 && sh.majority(s, c.knows, func(r replica) bool { return r.acked&(1<<e) != 0 }) {
+			if sh.loses != 0 && violation == "" {
+				violation = s.checkStarts(*c, e)
+			}
 			s.counted |= 1 << e
 			s.committed |= c.log&^(3<<(2*k)) | 1<<e
 			c.knows = c.log&s.committed&s.changes != 0
 		}
+	}
+	if sh.loses != 0 {
+		return violation
 	}
 	for e := range 2 * s.stood {
 		for _, later := range s.campaigns {
@@ -256,9 +291,10 @@ func (sh shape) count(s *gate, i int) (violation string) {
 	return ""
 }
 
-// clean reports whether some replica could be elected.
+// clean reports whether some replica could be elected. After a loss, that can take
+// one more pass through the gate than a shape has, so it is not checked there.
 func (sh shape) clean(s gate) bool {
-	return slices.ContainsFunc(s.replicas[:sh.replicas], func(c replica) bool {
+	return sh.loses != 0 || slices.ContainsFunc(s.replicas[:sh.replicas], func(c replica) bool {
 		return sh.mayStand(&s, c) && sh.majority(&s, c.knows, func(r replica) bool { return sh.wouldVote(&s, r, c) })
 	})
 }
@@ -278,7 +314,7 @@ func (sh shape) tidy(s gate) gate {
 	for k, c := range s.campaigns {
 		// A leader whose entry is on no disk has left no trace, if no message
 		// and no disk of its time comes back.
-		if c.elected && kept&(1<<(2*k)) == 0 && !is("erasedLeaderReturns") || !c.elected && electing&(1<<k) == 0 {
+		if c.elected && kept&(1<<(2*k)) == 0 && !is("erasedLeaderReturns") && sh.loses == 0 || !c.elected && electing&(1<<k) == 0 {
 			s.campaigns[k] = campaign{}
 		}
 	}
@@ -287,8 +323,13 @@ func (sh shape) tidy(s gate) gate {
 		if r.voted, r.acked = r.voted&electing, r.acked&pending; s.position(r.log) >= r.floor {
 			r.floor = 0
 		}
+		if s.position(r.log) >= r.refill {
+			r.refill = 0
+		}
 	}
-	slices.SortFunc(s.replicas[:sh.replicas], func(a, b replica) int { return cmp.Compare(a.rank(), b.rank()) })
+	slices.SortFunc(s.replicas[:sh.replicas], func(a, b replica) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.refill, b.refill))
+	})
 	return s
 }
 

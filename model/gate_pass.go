@@ -15,6 +15,10 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 	s.restarts++
 	r.restart, r.runs, r.floor, r.shuns = s.restarts, 0, 0, false
 	emit("restart", 0, false, s, "")
+	if sh.loses != 0 {
+		sh.lose(s, i, emit)
+		return
+	}
 
 	logs := []entries{0}
 	for k, c := range s.campaigns {
@@ -63,7 +67,7 @@ func (sh shape) vouch(s gate, i int, emit step[gate]) {
 	}
 	for k, c := range s.campaigns {
 		if n := s; first != 0 && s.counted&(1<<(2*k)) != 0 && c.term > s.position(first&-first)/2 {
-			n.admit(i, pass{c.term, 2 * c.term})
+			sh.admit(&n, i, pass{c.term, 2 * c.term})
 			emit("vouch", k, false, n, "")
 		}
 	}
@@ -79,7 +83,7 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 	}
 	if is("emptyMeansNew") {
 		if me.log == 0 {
-			s.admit(i, pass{})
+			sh.admit(&s, i, pass{})
 			emit("enter", 0, false, s, "")
 		}
 		return
@@ -95,7 +99,7 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 			if n.welcomed |= leader.runs; s.followed&leader.runs != 0 {
 				violation = remembered
 			}
-			n.admit(i, pass{leader.term, 2 * leader.term})
+			sh.admit(&n, i, pass{leader.term, 2 * leader.term})
 			emit("welcome", k, false, n, violation)
 		}
 	}
@@ -105,7 +109,7 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 // only lowers a floor whose log is lost.
 func (sh shape) muster(s gate, i int, emit step[gate]) {
 	me := s.replicas[i]
-	if me.restart == 0 && (me.floor == 0 || is("floorNeverFalls")) {
+	if me.restart == 0 && (me.floor == 0 || is("floorNeverFalls") || sh.loses != 0 && !is("floorFallsInPlace")) {
 		return
 	}
 	if sh.oneByOne && me.restart != 0 {
@@ -116,7 +120,8 @@ func (sh shape) muster(s gate, i int, emit step[gate]) {
 		n := s
 		p, ok := sh.askAll(&n, i, newList)
 		if ok && me.restart != 0 {
-			n.admit(i, p)
+			p.term = max(p.term, sh.startTerm(&n, newList))
+			sh.admit(&n, i, p)
 			emit("muster", 0, true, n, "")
 		} else if n.replicas[i].floor = p.floor; ok && p.floor < me.floor {
 			emit("lowerFloor", 0, true, n, "")
@@ -156,17 +161,20 @@ func (sh shape) askOne(s gate, i int, emit step[gate]) {
 		}
 	}
 	if all {
-		s.admit(i, s.musters[number])
+		sh.admit(&s, i, s.musters[number])
 		emit("muster", int(number), true, s, "")
 	}
 }
 
-func (s *gate) admit(i int, p pass) {
+func (sh shape) admit(s *gate, i int, p pass) {
 	r := &s.replicas[i]
 	for j := range s.replicas {
 		s.replicas[j].told &^= 1 << (r.restart - 1)
 	}
 	s.musters[r.restart-1], r.restart, r.barrier = pass{}, 0, 0
+	if sh.loses != 0 && (r.log == 0 || r.refill != 0) && !is("partLogCounts") {
+		r.refill = p.floor
+	}
 	if !is("noFloor") {
 		r.floor = p.floor
 	}

@@ -98,6 +98,9 @@ type Replica struct {
 	ID    uint64
 	State State
 	Why   string `json:",omitempty"` // it does not run
+	// Stopped is for how long it has not run while its shard had a leader, added up
+	// since it was last ready. It is 0 while it runs.
+	Stopped time.Duration `json:",omitempty"`
 
 	Term    uint64
 	Log     Position
@@ -138,6 +141,7 @@ type Report struct {
 	Full             bool    `json:",omitempty"` // its disk is
 	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
 	Fitness          Fitness `json:",omitzero"`
+	Failing          bool    `json:",omitempty"` // one of its replicas was lately stopped for replace_after
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members

@@ -94,7 +94,7 @@ func (v View) bestHome(spares, others []string, l loads) string {
 // spares returns the nodes that could take a replica.
 func (v View) spares(members Members) []string {
 	return slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
-		return !v.Nodes[url].Live || !v.willing(url) || members.At(url) != 0
+		return !v.Nodes[url].Live || v.Nodes[url].Failing || !v.willing(url) || members.At(url) != 0
 	})
 }
 
@@ -147,10 +147,16 @@ type planner struct {
 	replaceAfter time.Duration
 }
 
+// down returns for how long a node's replica has been of no use, because the node
+// is silent or because the replica has stopped there.
+func (p planner) down(shard ids.Shard, url string) time.Duration {
+	return max(p.Nodes[url].Silent, p.replica(shard, p.Members[shard].At(url), url).Stopped)
+}
+
 // gone does not wait for a node that is to leave anyway.
-func (p planner) gone(url string) bool {
-	silent := p.Nodes[url].Silent
-	return silent >= p.replaceAfter || silent > 0 && p.leaving(url)
+func (p planner) gone(shard ids.Shard, url string) bool {
+	down := p.down(shard, url)
+	return down >= p.replaceAfter || down > 0 && p.leaving(url)
 }
 
 func (p planner) allReady(shard ids.Shard) bool {
@@ -201,7 +207,7 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 // and are to stay.
 func (p planner) repair(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
-	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), p.gone)
+	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), func(url string) bool { return p.gone(shard, url) })
 	// An odd number of voters may be what that node asked for; an even one cannot.
 	tooMany := len(members.Voters) > p.replicas && (!p.unsure || len(members.Voters)%2 == 0)
 	// A lost voter only raises the majority, so it goes as soon as three others
@@ -215,7 +221,7 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 		// It may have kept up with an earlier leader, and need a rebuild from this one.
 		if r := p.replica(shard, id, url); r.Ready && r.Log.Term >= term && r.Version == members.Version && !p.leaving(url) {
 			return Change{Promote, id, url}, true
-		} else if p.gone(url) || !p.willing(url) {
+		} else if p.gone(shard, url) || !p.willing(url) {
 			return Change{Remove, id, url}, true
 		}
 	}
@@ -232,16 +238,16 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 	return Change{}, false
 }
 
-// shrink removes the voter that has been silent longest, or else the surplus one.
+// shrink removes the voter that has been down longest, or else the surplus one.
 func (p planner) shrink(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
 	victim := p.surplus(slices.Collect(maps.Values(members.Voters)))
 	for _, url := range members.Voters {
-		if p.Nodes[url].Silent > p.Nodes[victim].Silent {
+		if p.down(shard, url) > p.down(shard, victim) {
 			victim = url
 		}
 	}
-	if p.Nodes[victim].Silent == 0 && !p.allReady(shard) {
+	if p.down(shard, victim) == 0 && !p.allReady(shard) {
 		return Change{}, false
 	}
 	p.load[victim]--

@@ -53,6 +53,9 @@ func (w *writer) begin() {
 	if err != nil || epoch <= w.guard.Epoch {
 		w.Fatalf("Begin after epoch %d gave %d, %v", w.guard.Epoch, epoch, err)
 	}
+	if w.shard.ColdStart() == 0 {
+		w.Fatal("ColdStart is 0 after Begin")
+	}
 	w.guard = engine.Guard{Epoch: epoch}
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,9 @@ type Engine struct {
 	pool    *pgxpool.Pool
 	roster  atomic.Pointer[roster]
 	fitness atomic.Pointer[cluster.Fitness]
+
+	oldPrimary atomic.Pointer[string] // see followPrimary
+	lastHost   atomic.Pointer[pgconn.FallbackConfig]
 }
 
 // Open returns an engine that does not connect until Run.
@@ -78,12 +82,18 @@ func Open(o Options) (*Engine, error) {
 	}
 	maps.Copy(settings.ConnConfig.RuntimeParams, sessionSettings)
 	settings.ConnConfig.ConnectTimeout = patience
-	// A standby's rows may be older than a commit that has been acknowledged.
-	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	settings.MaxConns = int32(o.Config.Postgres.Readers)
 	e := &Engine{Options: o}
 	e.roster.Store(&roster{})
 	e.SetFitness(cluster.Fitness{})
+	e.oldPrimary.Store(new(""))
+	settings.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		return acceptPrimary(ctx, conn, e.avoided())
+	}
+	settings.BeforeConnect = func(_ context.Context, settings *pgx.ConnConfig) error {
+		e.preferLastHost(&settings.Config)
+		return nil
+	}
 	e.pool, err = pgxpool.NewWithConfig(context.Background(), settings)
 	return e, err
 }
@@ -92,6 +102,11 @@ func Open(o Options) (*Engine, error) {
 // fails if the database is unsafe or is not this repository's.
 func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	defer e.pool.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	follower.Go(func() { e.followPrimary(ctx) })
+	defer follower.Wait()
+	defer cancel()
 	for attempt := 0; ; attempt++ {
 		err := e.prepare(ctx)
 		if err == nil {
@@ -118,6 +133,7 @@ func (e *Engine) connect(ctx context.Context, job string, notice pgconn.NoticeHa
 	settings := e.pool.Config().ConnConfig
 	settings.RuntimeParams["application_name"] = "tidemark " + job
 	settings.OnNotice = notice
+	e.preferLastHost(&settings.Config)
 	return pgx.ConnectConfig(ctx, settings)
 }
 

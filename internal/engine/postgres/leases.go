@@ -24,6 +24,7 @@ const (
 // A roster is who had which lease at one moment. It is never changed.
 type roster struct {
 	read    time.Time
+	server  string // where it was read
 	nodes   []string
 	leaders map[ids.Shard]string
 }
@@ -32,6 +33,7 @@ type roster struct {
 type tenure struct {
 	resign context.CancelFunc
 	ended  chan struct{}
+	server string // where its lease is
 }
 
 // keepLeases leads the shards whose leases this node has, until ctx ends.
@@ -44,9 +46,10 @@ func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
 			e.Log.Warn("cannot renew the leases", "error", err)
 		}
 		failing = err != nil
-		leaders := e.roster.Load().leaders
+		roster := e.roster.Load()
+		leaders := roster.leaders
 		for id, t := range tenures {
-			if leaders[id] != e.Config.URL || e.Rejoined() != nil {
+			if leaders[id] != e.Config.URL || t.server != roster.server || e.Rejoined() != nil {
 				t.resign()
 			}
 			select {
@@ -69,7 +72,7 @@ func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
 
 func (e *Engine) takeUp(ctx context.Context, id ids.Shard, lead engine.Lead) tenure {
 	ctx, resign := context.WithCancel(ctx)
-	t := tenure{resign, make(chan struct{})}
+	t := tenure{resign, make(chan struct{}), e.roster.Load().server}
 	go func() {
 		defer close(t.ended)
 		defer resign()
@@ -85,12 +88,16 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	// An exchange that is cut short would take with it the connection that dropLeases needs.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*leaseTerm)
 	defer cancel()
+	if conn != nil && serverOf(conn.PgConn()) == e.avoided() {
+		hangUp(conn)
+		conn = nil
+	}
 	if conn == nil {
 		if conn, err = e.connect(ctx, "leases", nil); err != nil {
 			return nil, err
 		}
 	}
-	r := &roster{leaders: map[ids.Shard]string{}}
+	r := &roster{server: serverOf(conn.PgConn()), leaders: map[ids.Shard]string{}}
 	var b pgx.Batch
 	fitness := e.fitness.Load()
 	b.Queue(`SELECT tidemark.renew($1, $2, $3, $4)`, e.Config.URL, leaseTerm, int(fitness.Lasting), int(fitness.Recent))

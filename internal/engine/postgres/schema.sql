@@ -41,6 +41,12 @@ CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.lost (
     url text PRIMARY KEY
 );
 
+-- Each node writes its row once a second, to see whether the server can commit.
+CREATE TABLE IF NOT EXISTS tidemark.probes (
+    url text PRIMARY KEY,
+    at  timestamptz NOT NULL
+);
+
 -- Fails if a commit that is acknowledged now could be lost (P1). Every commit
 -- asks, because a reload can change these settings under a running node.
 CREATE OR REPLACE FUNCTION tidemark.require_durable(standbys integer) RETURNS void AS $$

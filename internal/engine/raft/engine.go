@@ -7,6 +7,7 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -39,6 +41,7 @@ type Options struct {
 	// founded again, however empty the disks are.
 	Founded func(context.Context, ids.Shard) (bool, error)
 	Log     *slog.Logger
+	Health  *health.Registry // where the engine reports its problems, or nil
 }
 
 // tuning has the values that only tests change.
@@ -75,6 +78,8 @@ type Engine struct {
 	stopping atomic.Bool
 	stopped  atomic.Bool
 	rejoined atomic.Bool
+	// lastFailing is when a replica was last seen to have been stopped for replace_after.
+	lastFailing atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	keepers map[ids.Shard]*keeper
@@ -100,6 +105,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	e := &Engine{
 		opts: opts, tuning: tuning, lock: lock, keepers: map[ids.Shard]*keeper{},
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
@@ -129,9 +135,12 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { e.peers.Run(ctx) })
 	started := map[ids.Shard]bool{}
+	watched := time.Now()
 	for ctx.Err() == nil {
 		changed := e.peers.Changed()
 		e.measureRoom()
+		e.watchReplicas(time.Since(watched))
+		watched = time.Now()
 		for shard, members := range e.peers.Members() {
 			if members.At(e.self.URL) != 0 {
 				e.addKeeper(shard, 0)
@@ -188,7 +197,7 @@ func (e *Engine) running(shard ids.Shard) *replica {
 func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
-		Stopping: e.stopping.Load(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
+		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

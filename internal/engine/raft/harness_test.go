@@ -142,6 +142,11 @@ func (n *testNode) start() {
 	tuning.space = func(string) (uint64, uint64, error) { return n.free.Load(), 1000, nil }
 	e, err := open(n.options(), tuning)
 	c.must(err)
+	n.run(e)
+}
+
+func (n *testNode) run(e *Engine) {
+	c := n.c
 	ctx, cancel := context.WithCancel(context.Background())
 	var run sync.WaitGroup
 	run.Go(func() {

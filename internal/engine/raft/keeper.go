@@ -24,6 +24,9 @@ type keeper struct {
 	log   *slog.Logger
 	phase atomic.Pointer[phase]
 	force chan chan error // an operator's overrides, each with room for the answer
+	// failure is why the replica last failed, until it is ready again or removed.
+	failure atomic.Pointer[error]
+	stopped atomic.Int64 // see cluster.Replica.Stopped
 
 	// The rest belongs to run.
 	id       uint64 // of the replica on disk, or 0
@@ -77,6 +80,10 @@ func (k *keeper) status() (status cluster.Replica) {
 		now.replica.describe(&status)
 	}
 	status.ID, status.State, status.Why, status.Heard = now.id, now.state, now.why, heard
+	if now.state != cluster.Running {
+		status.Stopped = time.Duration(k.stopped.Load())
+		status.Why = k.whyStopped(now)
+	}
 	return status
 }
 
@@ -89,6 +96,7 @@ func (k *keeper) removed() bool {
 }
 
 func (k *keeper) run(ctx context.Context, lead engine.Lead) {
+	retryAfter := firstRetry
 	for ctx.Err() == nil {
 		changed := k.e.peers.Changed()
 		if k.id == 0 {
@@ -103,11 +111,28 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 		if err == nil || errors.Is(err, errRestart) || ctx.Err() != nil {
 			continue
 		}
-		k.blame(err)
-		// A failed run leaks its halted goroutines, so do not try in vain.
-		for waited := 0; ctx.Err() == nil && (waited < 5 || k.e.room.Load() == exhausted); waited++ {
-			pause(ctx, nil)
+		retryAfter = min(2*retryAfter, longestRetry)
+		if k.failure.Load() == nil {
+			retryAfter = firstRetry
 		}
+		k.blame(err)
+		k.awaitRetry(ctx, retryAfter)
+	}
+}
+
+// A replica that keeps failing waits longer each time. Each pass through the gate
+// changes the shard's leader, and one that is always new would never replace it.
+const (
+	firstRetry   = 500 * time.Millisecond
+	longestRetry = 15 * time.Second
+)
+
+// awaitRetry also waits for disk space, since a failed run leaks its halted
+// goroutines. A removed replica goes on without, because dropping it frees some.
+func (k *keeper) awaitRetry(ctx context.Context, wait time.Duration) {
+	began := time.Now()
+	for ctx.Err() == nil && (time.Since(began) < wait || k.e.room.Load() == exhausted && !k.removed()) {
+		pause(ctx, nil)
 	}
 }
 
@@ -115,6 +140,7 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 // failure but that of the rows gets one more try.
 func (k *keeper) blame(err error) {
 	k.log.Error("the replica failed", "error", err.Error())
+	k.failure.Store(&err)
 	if passing(err) {
 		return
 	}
@@ -130,12 +156,13 @@ func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
 	k.enter(phase{state: cluster.Opening})
 	d, err := k.openDisk(k.id)
 	defer func() { k.close(d) }()
-	if passing(err) {
+	if passing(err) && !k.removed() {
 		return err
 	} else if err != nil {
 		k.damage = err
 	}
 	if k.damage != nil {
+		k.failure.Store(new(k.damage))
 		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
 	}
 	pass, err := k.awaitPass(ctx, d, since)

@@ -199,7 +199,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {
 			if pass, err := view.Muster(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
-				return errRestart
+				return errRestart // through the gate
 			}
 		}
 		// The leader may have died before it said that a removal is committed, while the

@@ -1,0 +1,151 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/clock"
+)
+
+// After a failover, the old primary may run on and still call itself a primary,
+// though no standby acknowledges its commits any more. So each node commits a probe
+// now and then. It leaves a server only when the probe hangs there and succeeds on
+// another: a standby that was promoted by mistake draws nobody from a primary that works.
+const (
+	probeEvery    = time.Second
+	probePatience = 3 * time.Second
+)
+
+// serverKey is where a connection keeps the time at which its server started. That
+// tells servers apart even when they share a name or a proxy.
+const serverKey = "tidemark server"
+
+func serverOf(conn *pgconn.PgConn) string {
+	server, _ := conn.CustomData()[serverKey].(string) // acceptPrimary has set it
+	return server
+}
+
+// acceptPrimary refuses a standby, whose rows may be older than a commit that has
+// been acknowledged, and the server to avoid. The next host in the URL is then tried.
+func acceptPrimary(ctx context.Context, conn *pgconn.PgConn, avoid string) error {
+	result := conn.ExecParams(ctx, `SELECT pg_is_in_recovery(), extract(epoch FROM pg_postmaster_start_time())`, nil, nil, nil, nil).Read()
+	if result.Err != nil {
+		return result.Err
+	}
+	standby := string(result.Rows[0][0]) == "t"
+	server := string(result.Rows[0][1])
+	switch {
+	case standby:
+		return errors.New("the server is a standby")
+	case server == avoid:
+		return errors.New("the server is an old primary that cannot commit")
+	}
+	conn.CustomData()[serverKey] = server
+	return nil
+}
+
+// avoided returns the old primary that this node has left, or "".
+func (e *Engine) avoided() string { return *e.oldPrimary.Load() }
+
+// followPrimary keeps the node on a server that can commit, until ctx ends.
+func (e *Engine) followPrimary(ctx context.Context) {
+	var conn *pgx.Conn
+	for clock.Sleep(ctx, probeEvery) {
+		conn = e.checkPrimary(ctx, conn)
+	}
+	hangUp(conn)
+}
+
+// checkPrimary returns the connection to use next time, or nil.
+func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn) *pgx.Conn {
+	if conn == nil {
+		var err error
+		conn, err = e.connectAvoiding(ctx, e.avoided())
+		if err != nil {
+			e.oldPrimary.Store(new("")) // it may be the only primary again
+			return nil
+		}
+	}
+	err := e.probe(ctx, conn)
+	if err == nil {
+		return conn
+	}
+	old := serverOf(conn.PgConn())
+	hangUp(conn)
+	if !pgconn.Timeout(err) {
+		return nil
+	}
+	other, err := e.connectAvoiding(ctx, old)
+	if err == nil {
+		err = e.probe(ctx, other)
+	}
+	if err != nil {
+		hangUp(other)
+		return nil
+	}
+	e.Log.Warn("leaving a primary that cannot commit for one that can", "to", other.PgConn().Conn().RemoteAddr())
+	e.oldPrimary.Store(&old)
+	e.pool.Reset()
+	return other
+}
+
+// connectAvoiding tries the URL's hosts one by one, and remembers the one that works.
+func (e *Engine) connectAvoiding(ctx context.Context, server string) (conn *pgx.Conn, err error) {
+	settings := e.pool.Config().ConnConfig
+	settings.RuntimeParams["application_name"] = "tidemark probe"
+	settings.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return acceptPrimary(ctx, conn, server) }
+	for _, host := range hostsOf(&settings.Config) {
+		setHosts(&settings.Config, []*pgconn.FallbackConfig{host})
+		conn, err = pgx.ConnectConfig(ctx, settings)
+		if err == nil {
+			e.lastHost.Store(host)
+			break
+		}
+	}
+	return conn, err
+}
+
+// preferLastHost puts first the host that the probe last connected to. One that is
+// frozen or powered off would use up all the time that other connections are given.
+func (e *Engine) preferLastHost(settings *pgconn.Config) {
+	last := e.lastHost.Load()
+	if last == nil {
+		return
+	}
+	var first, rest []*pgconn.FallbackConfig
+	for _, host := range hostsOf(settings) {
+		if host.Host == last.Host && host.Port == last.Port {
+			first = append(first, host)
+		} else {
+			rest = append(rest, host)
+		}
+	}
+	setHosts(settings, append(first, rest...))
+}
+
+func hostsOf(settings *pgconn.Config) []*pgconn.FallbackConfig {
+	first := &pgconn.FallbackConfig{Host: settings.Host, Port: settings.Port, TLSConfig: settings.TLSConfig}
+	return append([]*pgconn.FallbackConfig{first}, settings.Fallbacks...)
+}
+
+func setHosts(settings *pgconn.Config, hosts []*pgconn.FallbackConfig) {
+	settings.Host = hosts[0].Host
+	settings.Port = hosts[0].Port
+	settings.TLSConfig = hosts[0].TLSConfig
+	settings.Fallbacks = hosts[1:]
+}
+
+// probe commits a row of the node's own. Renewing a lease would not do, because a
+// commit to unlogged tables waits for no standby.
+func (e *Engine) probe(ctx context.Context, conn *pgx.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	var b pgx.Batch
+	b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())
+	b.Queue(`INSERT INTO tidemark.probes VALUES ($1, now()) ON CONFLICT (url) DO UPDATE SET at = now()`, e.Config.URL)
+	return conn.SendBatch(ctx, &b).Close()
+}

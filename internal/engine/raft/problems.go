@@ -1,0 +1,91 @@
+package raft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/health"
+)
+
+// watchReplicas keeps track of the replicas that have stopped although their node
+// runs, so that their leaders replace them and the operator hears why. It is called
+// by Run and not by the keepers, since a keeper may be stuck on its disk.
+func (e *Engine) watchReplicas(elapsed time.Duration) {
+	e.mu.Lock()
+	keepers := slices.Collect(maps.Values(e.keepers))
+	e.mu.Unlock()
+	for _, k := range keepers {
+		k.countStoppedTime(elapsed)
+		k.reportFailure()
+	}
+	e.reportRoom()
+}
+
+// countStoppedTime counts only while the shard has a leader. Without one, a healthy
+// replica has to wait too.
+func (k *keeper) countStoppedTime(elapsed time.Duration) {
+	now := k.phase.Load()
+	switch {
+	case now.id == 0 || now.replica != nil && now.replica.ready.Load():
+		k.stopped.Store(0)
+		k.failure.Store(nil)
+	case now.state != cluster.Running && k.e.Leader(k.shard) != "":
+		stopped := time.Duration(k.stopped.Add(int64(elapsed)))
+		if stopped >= k.e.opts.Config.ReplaceAfter {
+			k.e.lastFailing.Store(new(time.Now()))
+		}
+	}
+}
+
+// failing reports whether the node should be given no replica for now. Having lost
+// its replicas, it is the least loaded node, and would be chosen again and again.
+func (e *Engine) failing() bool {
+	last := e.lastFailing.Load()
+	return last != nil && time.Since(*last) < e.opts.Config.ReplaceAfter
+}
+
+// whyStopped says why a replica does not run, or returns "" if it has only just stopped.
+func (k *keeper) whyStopped(now *phase) string {
+	failure := k.failure.Load()
+	switch {
+	case k.e.room.Load() == exhausted:
+		return "it has stopped, because its node's disk is full; free some space"
+	case now.why == "" && failure != nil:
+		return fmt.Sprintf("it has stopped, because it failed: %v", *failure)
+	}
+	return now.why
+}
+
+func (k *keeper) reportFailure() {
+	key := fmt.Sprint("replica of shard ", k.shard)
+	failure := k.failure.Load()
+	if failure == nil || k.phase.Load().state == cluster.Running {
+		k.e.opts.Health.Clear(key)
+		return
+	}
+	k.e.opts.Health.Set(key, health.Problem{
+		Kind: "replica_failed",
+		What: fmt.Sprintf("its replica of shard %d has failed: %v", k.shard, *failure),
+		Advice: "Check the node's disk, its permissions and its limits. The node keeps trying, and after replace_after " +
+			"the replica is rebuilt on another node, if there is one to spare.",
+	})
+}
+
+func (e *Engine) reportRoom() {
+	const key = "disk"
+	problem := health.Problem{Kind: "disk_full", Advice: fmt.Sprintf("Free space on the disk of %s, or enlarge it.", e.opts.Dir)}
+	switch e.room.Load() {
+	case ample:
+		e.opts.Health.Clear(key)
+		return
+	case low:
+		problem.What = "its disk is nearly full, so it takes no writes as a leader, and no new replicas"
+	case exhausted:
+		problem.What = "its disk is full, so it runs no replicas"
+		problem.Advice += " After replace_after, its replicas are rebuilt on other nodes, if there are any to spare."
+	}
+	e.opts.Health.Set(key, problem)
+}

@@ -1,0 +1,79 @@
+package raft
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (n *testNode) awaitProblem(kind string) {
+	n.c.Helper()
+	n.c.eventually(func() error {
+		problems := n.engine.Load().opts.Health.Problems()
+		if len(problems) != 1 || problems[0].Kind != kind {
+			return fmt.Errorf("the problems are %+v, want %s", problems, kind)
+		}
+		return nil
+	})
+}
+
+// awaitReplacement waits until shard 0 has three ready voters, none of them on this node.
+func (n *testNode) awaitReplacement() {
+	n.c.Helper()
+	n.c.eventually(func() error {
+		for _, other := range n.c.others(n) {
+			members := other.engine.Load().peers.Members()[0]
+			if members.At(n.url) != 0 || len(members.Voters) != 3 || !other.hosted(0).Ready {
+				return fmt.Errorf("the members are %+v", members)
+			}
+		}
+		return nil
+	})
+}
+
+// withASpare starts one shard on the first three of four nodes.
+func withASpare(t *testing.T) *testCluster {
+	c := newCluster(t, 4, 1, 3)
+	c.config.ReplaceAfter = 3 * time.Second
+	c.start(c.nodes...)
+	c.settle(3)
+	c.write(0, "k", "v")
+	return c
+}
+
+func TestAReplicaOnAFullDiskIsRebuiltElsewhere(t *testing.T) {
+	t.Parallel()
+	c := withASpare(t)
+	full := c.nodes[0]
+	full.free.Store(0)
+	full.awaitProblem("disk_full")
+	c.eventually(func() error {
+		if why := full.hosted(0).Why; !strings.Contains(why, "disk is full") {
+			return fmt.Errorf("the reason is %q", why)
+		}
+		return nil
+	})
+	full.awaitReplacement()
+	c.nodes[3].awaitRow("k", "v")
+	full.awaitProblem("disk_full")
+}
+
+func TestAReplicaThatCannotOpenItsFilesIsRebuiltElsewhere(t *testing.T) {
+	t.Parallel()
+	c := withASpare(t)
+	broken := c.nodes[0]
+	broken.stop()
+	// With a file in the place of its directory, it cannot even be rebuilt in place.
+	dir := filepath.Join(broken.dir, "shard-0")
+	c.must(os.RemoveAll(dir))
+	e, err := open(broken.options(), c.tuning)
+	c.must(err)
+	c.must(os.WriteFile(dir, nil, 0o644))
+	broken.run(e)
+	broken.awaitProblem("replica_failed")
+	broken.awaitReplacement()
+	c.nodes[3].awaitRow("k", "v")
+}

@@ -1,0 +1,226 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/enginetest"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// begin returns the leader of shard 0, in a new epoch.
+func (c *testCluster) begin() (shard engine.Shard, guard engine.Guard) {
+	c.Helper()
+	c.eventually(func() error {
+		return c.try(0, func(lead *testLead, g engine.Guard) error {
+			shard = lead
+			guard = g
+			return nil
+		})
+	})
+	return shard, guard
+}
+
+func (c *testCluster) wantEra(risen bool) {
+	c.Helper()
+	shard, _ := c.begin()
+	if risen != (shard.Era() > 0) {
+		c.Fatalf("the era is %d, and whether it should have risen is %v", shard.Era(), risen)
+	}
+}
+
+func (c *testCluster) restart(nodes ...*testNode) {
+	c.stop(nodes...)
+	c.start(nodes...)
+}
+
+func TestStarts(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, "replicas"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, replicas, 1, replicas)
+			c.start(c.nodes...)
+			begin := func() (engine.Shard, engine.Guard) {
+				c.settle(replicas)
+				return c.begin()
+			}
+			var rollBacks []func()
+			rollBackAll := func() {
+				c.stop(c.nodes...)
+				for _, rollBack := range rollBacks {
+					rollBack()
+				}
+				c.start(c.nodes...)
+			}
+			enginetest.RunStarts(t, begin, []enginetest.Event{
+				{Name: "a failover", Do: func() {
+					leader := c.write(0, "k", "v")
+					leader.stop()
+					c.write(0, "k", "v")
+					leader.start()
+				}},
+				{Name: "a restart of a minority, the leader among it", Do: func() {
+					leader := c.write(0, "k", "v")
+					c.restart(append(c.others(leader)[:replicas/2-1], leader)...)
+				}},
+				{Name: "the loss of one disk", Do: func() {
+					c.nodes[0].stop()
+					c.nodes[0].wipe()
+					c.nodes[0].start()
+				}},
+				{Name: "a restart of a majority beside a leader that ran all along", Cold: true, Do: func() {
+					c.restart(c.others(c.write(0, "k", "v"))[:replicas/2+1]...)
+				}},
+				{Name: "a power cut", Cold: true, Do: func() {
+					c.stop(c.nodes...)
+					for _, n := range c.nodes {
+						rollBacks = append(rollBacks, n.backUp())
+					}
+					c.start(c.nodes...)
+				}},
+				{Name: "a start from copies of the disks", Cold: true, Do: rollBackAll},
+			})
+			c.wantEra(false)
+		})
+	}
+}
+
+func TestEveryStartOfALoneReplicaIsCold(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	n.start()
+	enginetest.RunStarts(t, c.begin, []enginetest.Event{
+		{Name: "a new epoch", Do: func() {}},
+		{Name: "a restart", Cold: true, Do: func() { c.restart(n) }},
+		{Name: "a second founding, as in a restore", Cold: true, Do: func() {
+			n.stop()
+			n.wipe()
+			c.founded.Clear()
+			n.start()
+		}},
+	})
+	c.wantEra(false)
+}
+
+func TestTwoLostDisksBeginAnEra(t *testing.T) {
+	t.Parallel()
+	cl, a, b, _ := oneSurvivor(t)
+	a.wipe()
+	b.wipe()
+	cl.start(cl.nodes...)
+	cl.want(0, "k", "old")
+	cl.wantEra(true)
+	cl.settle(3)
+	before, _ := cl.begin()
+	cl.restart(cl.nodes...)
+	if after, _ := cl.begin(); after.Era() != before.Era() {
+		t.Errorf("a restart took the era from %d to %d", before.Era(), after.Era())
+	}
+}
+
+// B is let in with an empty disk while A has the write, and gets none of it before
+// A loses its disk too. C runs all along, and never had the write.
+func TestADiskLostBeforeTheLastWasRefilledBeginsAnEra(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	b.wipe()
+	cl.isolate(raftPath, a)
+	cl.start(a, b, c)
+	b.awaitState(cluster.Running)
+	c.awaitState(cluster.Running)
+	a.stop()
+	a.wipe()
+	cl.isolate("")
+	a.start()
+	cl.want(0, "k", "old")
+	cl.wantEra(true)
+}
+
+// The same, but A is kept at the gate, so B and C alone must see what has happened.
+func TestALostFloorIsNotForgottenBesideAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	cl, a, b, c := oneSurvivor(t)
+	b.wipe()
+	cl.isolate(raftPath, a)
+	cl.start(a, b, c)
+	b.awaitState(cluster.Running)
+	c.awaitState(cluster.Running)
+	a.stop()
+	a.wipe()
+	a.free.Store(0)
+	a.start()
+	cl.want(0, "k", "old")
+	cl.wantEra(true)
+}
+
+// foundAlone leaves the first entries on one node's disk, and nothing on the others'.
+func foundAlone(t *testing.T) *testCluster {
+	c := newCluster(t, 3, 1, 3)
+	c.isolate(raftPath, c.nodes[0])
+	c.nodes[1].free.Store(0)
+	c.nodes[2].free.Store(0)
+	c.start(c.nodes...)
+	c.nodes[0].awaitState(cluster.Running)
+	c.stop(c.nodes...)
+	c.isolate("")
+	for _, n := range c.nodes {
+		n.free.Store(1000)
+	}
+	return c
+}
+
+func TestAnInterruptedFoundingBeginsNoEra(t *testing.T) {
+	t.Parallel()
+	c := foundAlone(t)
+	c.start(c.nodes...)
+	c.settle(3)
+	c.wantEra(false)
+}
+
+func TestALogFromTheFoundingIsNoFoundingOnceTheShardHasServed(t *testing.T) {
+	t.Parallel()
+	c := foundAlone(t)
+	c.founded.Store(ids.Shard(0), true)
+	c.start(c.nodes...)
+	c.wantEra(true)
+}
+
+func TestLeave(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	both := []ids.Shard{0, 1}
+	if lost := c.nodes[0].engine.Load().Leave(t.Context()); len(lost) > 0 {
+		t.Errorf("the first node to stop takes %v with it", lost)
+	}
+	c.nodes[0].stop()
+	if lost := c.nodes[1].engine.Load().Leave(t.Context()); !slices.Equal(lost, both) {
+		t.Errorf("the second takes %v", lost)
+	}
+	c.nodes[1].stop()
+	if lost := c.nodes[2].engine.Load().Leave(t.Context()); len(lost) > 0 {
+		t.Errorf("the third takes %v", lost)
+	}
+
+	// All at once: those that report nothing go, and the rest can still commit.
+	c.nodes[2].stop()
+	c.start(c.nodes...)
+	c.settle(3)
+	var leaves sync.WaitGroup
+	for _, n := range c.nodes {
+		leaves.Go(func() {
+			if !slices.Equal(n.engine.Load().Leave(t.Context()), both) {
+				n.stop()
+			}
+		})
+	}
+	leaves.Wait()
+	c.write(0, "k", "final")
+	c.write(1, "k", "final")
+}
