@@ -5,8 +5,13 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -36,7 +41,7 @@ func TestReadinessNeedsOneShardAndNoCommit(t *testing.T) {
 	} {
 		r := &Router{config: config.Node{URL: "self"}, engine: leaders{urls: test.leaders}}
 		for _, id := range test.started {
-			r.Lead(&Local{Shard: &shard.Shard{ID: id}})
+			r.Lead(&Local{Shard: &shard.Shard{ID: id, Arbiter: newReadOnly(t)}})
 		}
 		reply := httptest.NewRecorder()
 		r.readiness(func() error { return nil })(reply, httptest.NewRequest("GET", "/readyz", nil))
@@ -45,3 +50,22 @@ func TestReadinessNeedsOneShardAndNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// A readOnly is the arbiter of a shard that is serving. It panics if it is asked to commit.
+type readOnly struct {
+	arbiter.Arbiter
+	order *arbiter.Order
+}
+
+func newReadOnly(t *testing.T) readOnly {
+	order, err := arbiter.Begin(t.Context(), memory.New(), arbiter.Settings{Clock: &clock.System{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	order.Decide(catalogtest.Own, func(error) {})
+	group := order.Cut()
+	order.Settle(group, group.Wait())
+	return readOnly{order: order}
+}
+
+func (r readOnly) Committed() catalog.Committed { return r.order.Committed() }
