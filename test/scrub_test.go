@@ -117,6 +117,23 @@ func TestScrubFindsARottenByte(t *testing.T) {
 	eventually(w, "deletion is paused", func() bool { return w.collector(0).Paused != "" })
 }
 
+func TestStatusTellsOfALayerThatTheStoreFailsToSend(t *testing.T) {
+	var healed atomic.Bool
+	w := alteredStore(t, config.Collector{}, func(r *http.Response) {
+		if r.Request.Method == http.MethodGet && strings.HasSuffix(r.Request.URL.Path, ".001") && !healed.Load() {
+			r.StatusCode = http.StatusInternalServerError
+			setBody(r, []byte("<Error><Code>UnknownError</Code></Error>"))
+		}
+	})
+	l := w.publishInParts().layers[0]
+	w.wantText(w.cli(5, "fsck"), l.Id+" could not be read")
+	status := w.collector(0)
+	w.wantText(fmt.Sprint(status.Problems), "unreadable_layers", l.Id)
+	w.expect(status.Paused == "", "an error of the store to count as a loss")
+	healed.Store(true)
+	eventually(w, "the problem has ended", func() bool { return len(w.collector(0).Problems) == 0 })
+}
+
 // The store keeps no checksums, and never sends more than 1 MiB of an object in one reply.
 func TestSealingOutlastsBrokenReads(t *testing.T) {
 	var sent atomic.Int64

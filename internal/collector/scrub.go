@@ -26,6 +26,8 @@ type Reader interface {
 type Scrubber struct {
 	*Collector
 	Reader Reader
+
+	unreadable unreadable
 }
 
 type readFunc func(context.Context, []catalog.Layer) (catalog.Verdicts, error)
@@ -149,6 +151,7 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 	for _, p := range batch {
 		if p.unreadable() {
 			note(report, fmt.Sprintf("sealed layer %v could not be read: %v", p.layer.ID, p.err))
+			s.unreadable.add(*p, read)
 			continue
 		}
 		report.Read++
@@ -171,7 +174,10 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 // Chores returns the two passes of the background scrub. Reading the ends of
 // objects is cheap, so that pass comes round far sooner than the other.
 func (s *Scrubber) Chores() []chore.Chore {
-	chores := []chore.Chore{{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step}}
+	chores := []chore.Chore{
+		{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step},
+		{Name: "try unreadable layers again", Step: s.retryUnreadable},
+	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(catalog.Layer) float64 { return 1 / rate }}
 		chores = append(chores, chore.Chore{Name: "scrub the ends of objects", Step: pass.step})
@@ -249,6 +255,7 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 		}
 	case p.unreadable():
 		s.Log.Warn("the scrub could not read a layer, and goes on without it", "layer", p.layer.ID, "error", p.err)
+		s.unreadable.add(*p, s.read)
 	case !p.intact:
 		return denialRest, nil
 	}

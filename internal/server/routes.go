@@ -206,6 +206,7 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	if status.Ownership.Problem != nil {
 		status.Problems = append(status.Problems, status.Ownership.Problem)
 	}
+	status.Problems = append(status.Problems, l.Scrubber.Problems()...)
 	if l.Schedule != nil {
 		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
 		status.BackupUnixMs = l.Schedule.Newest()

@@ -1,0 +1,94 @@
+package collector
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+)
+
+// maxUnreadable bounds the list. While the whole store is down, every layer would join it.
+const maxUnreadable = 16
+
+// unreadable lists the layers that the store would neither send nor deny. That
+// proves no loss, but a restore would fail too, so the operator must hear of it.
+type unreadable struct {
+	mu     sync.Mutex
+	layers []unreadableLayer
+}
+
+type unreadableLayer struct {
+	probe
+	read readFunc // the way in which it could not be read
+}
+
+func (u *unreadable) add(p probe, read readFunc) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	known := slices.ContainsFunc(u.layers, func(l unreadableLayer) bool { return l.layer.ID == p.layer.ID })
+	if !known && len(u.layers) < maxUnreadable {
+		u.layers = append(u.layers, unreadableLayer{p, read})
+	}
+}
+
+func (u *unreadable) first() (l unreadableLayer, found bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.layers) == 0 {
+		return l, false
+	}
+	return u.layers[0], true
+}
+
+// next takes the first layer off the list, and puts l at the end if it is to stay.
+func (u *unreadable) next(l unreadableLayer, stays bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.layers = u.layers[1:]
+	if stays {
+		u.layers = append(u.layers, l)
+	}
+}
+
+// retryUnreadable keeps asking for each listed layer until the store gives a
+// clear answer, or the layer is no longer needed.
+func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
+	l, found := s.unreadable.first()
+	if !found {
+		return slowRest, nil
+	}
+	view := s.Arbiter.Committed()
+	row, err := view.Layer(l.layer.ID)
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	needed := err == nil && row.State == catalog.Sealed
+	if needed {
+		try(ctx, l.read, []*probe{&l.probe})
+	}
+	if l.lost() {
+		if _, err := s.reportLost(ctx, l.layer.ID); err != nil {
+			return 0, err
+		}
+	}
+	stays := needed && !l.intact && !l.lost()
+	s.unreadable.next(l, stays)
+	return restUnless(!stays, denialRest), nil
+}
+
+// Problems returns what status should say about layers that cannot be read.
+func (s *Scrubber) Problems() []*api.Problem {
+	l, found := s.unreadable.first()
+	if !found {
+		return nil
+	}
+	return []*api.Problem{{
+		Kind:   "unreadable_layers",
+		What:   fmt.Sprintf("the store keeps failing to send sealed layer %v, and perhaps others: %v", l.layer.ID, l.err),
+		Advice: "look at the store's own health and logs; tidemark fsck --sample all names every such layer",
+	}}
+}
