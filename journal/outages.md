@@ -12,7 +12,7 @@ must get its recorded answer whatever the store does (I8).
 
 Two more queues could have done the same harm. A shard admits 2,730 calls of the store's class, so that they fit into the
 arbiter's queue of 4,096 when they all return together. And an HTTP/2 connection carries 1,024 calls, beyond which a stock gRPC client
-queues, so that class may take only 768 of them.
+queues, so that class may take only 768 of them. The same goes for the memory that a caller's calls may take: that class gets half.
 
 ## Readiness was the whole cluster's
 

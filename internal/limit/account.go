@@ -65,12 +65,24 @@ func (a *Account) allows(own, all int64) bool {
 }
 
 // Reserve counts memory before it is allocated, or refuses the call that needs it.
-func (a *Account) Reserve(bytes int) error {
+func (a *Account) Reserve(bytes int) error { return a.reserve(bytes, 1) }
+
+// ReserveFor is Reserve for a call of this procedure. One that may wait for the store
+// is refused at half of the limits, so that such calls leave room for pins and releases.
+func (a *Account) ReserveFor(procedure string, bytes int) error {
+	if NeedsStore(procedure) {
+		return a.reserve(bytes, 2)
+	}
+	return a.Reserve(bytes)
+}
+
+// reserve applies the limits divided by divisor.
+func (a *Account) reserve(bytes int, divisor int64) error {
 	if a == nil {
 		return nil
 	}
 	own, all := a.add(bytes)
-	if a.allows(own, all) {
+	if a.allows(own*divisor, all*divisor) {
 		return nil
 	}
 	a.add(-bytes)

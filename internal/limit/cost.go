@@ -25,6 +25,18 @@ const (
 	repositoryCalls = "/" + api.RepositoryServiceName + "/"
 )
 
+// NeedsStore reports whether a call may wait for the store. Such calls pile up when
+// the store is slow, so they have limits of their own.
+func NeedsStore(procedure string) bool {
+	switch procedure {
+	case api.RepositoryServicePublishProcedure, api.RepositoryServiceSealProcedure,
+		api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure,
+		api.RepositoryServiceRegisterHostProcedure:
+		return true
+	}
+	return false
+}
+
 // CallCost returns the memory that a call takes besides its request.
 func CallCost(procedure string) int {
 	if strings.HasPrefix(procedure, repositoryCalls+"List") {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/limit"
 )
 
 // A class is a kind of call that has limits of its own. Calls that wait for the
@@ -37,10 +38,7 @@ const (
 var nodeLimits = [classes]int64{catalogOnly: maxCalls, needsStore: maxStoreCalls}
 
 func classOf(procedure string) class {
-	switch procedure {
-	case api.RepositoryServicePublishProcedure, api.RepositoryServiceSealProcedure,
-		api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure,
-		api.RepositoryServiceRegisterHostProcedure:
+	if limit.NeedsStore(procedure) {
 		return needsStore
 	}
 	return catalogOnly

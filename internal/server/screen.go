@@ -25,7 +25,7 @@ const maxRequest = 1 << 20
 func screen(next http.Handler) http.Handler {
 	errors := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		call := &meteredCall{ResponseWriter: w, account: limit.AccountOf(req.Context())}
+		call := &meteredCall{ResponseWriter: w, account: limit.AccountOf(req.Context()), procedure: req.URL.Path}
 		defer call.release()
 		message, err := call.admit(req)
 		if err != nil {
@@ -43,12 +43,13 @@ func screen(next http.Handler) http.Handler {
 // A meteredCall remembers what one call has taken from its caller's account.
 type meteredCall struct {
 	http.ResponseWriter
-	account  *limit.Account
-	reserved int
+	account   *limit.Account
+	procedure string
+	reserved  int
 }
 
 func (c *meteredCall) reserve(bytes int) error {
-	if err := c.account.Reserve(bytes); err != nil {
+	if err := c.account.ReserveFor(c.procedure, bytes); err != nil {
 		return err
 	}
 	c.reserved += bytes

@@ -222,7 +222,7 @@ func (s *session) admit(procedure string, size int) (reserved int, err error) {
 		}
 	}
 	cost := limit.CallCost(procedure) + size
-	return cost, s.account.Reserve(cost)
+	return cost, s.account.ReserveFor(procedure, cost)
 }
 
 func (s *session) dispatch(j job) error {
@@ -263,7 +263,7 @@ func (s *session) run(j job) (reply proto.Message, leader string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if err := s.account.Reserve(cost); err != nil {
+	if err := s.account.ReserveFor(m.procedure, cost); err != nil {
 		return nil, "", err
 	}
 	defer s.account.Release(cost)
