@@ -88,6 +88,25 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal}), nil
 }
 
+// PinAgain is for a hold that a read has found gone. It repeats the pin under its
+// token, which tells a hold that was ended (ErrReleased) from one that the catalog
+// lost in a forced start or a restore. For the latter it returns a new hold on the
+// same chain. That takes h's place in the journal, and the caller must release it.
+func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
+	if h.req == nil || h.note.foreign() || h.note.isEnded() {
+		return nil, ErrReleased
+	}
+	resp, err := grant(ctx, h.c, h.note, h.c.rpc.Pin, h.req)
+	if grantedNothing(err) {
+		return nil, ErrReleased
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.stopRenewing()
+	return h.c.newHold(h.note, h.req, resp), nil
+}
+
 // Chain returns the layers, root first. The caller must not change them.
 func (h *Hold) Chain() []*api.Layer { return h.layers }
 

@@ -191,6 +191,15 @@ func (n *note) foreign() bool {
 	return n.entry.Journal != n.j.ledger.ID()
 }
 
+func (n *note) isEnded() bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ended
+}
+
 func (n *note) update(change func(*entry)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -230,7 +239,10 @@ func (n *note) sending(req any) error {
 // leaves no owner running.
 func (n *note) granted() {
 	if n != nil {
-		n.update(func(e *entry) { e.Granted = true })
+		n.update(func(e *entry) {
+			e.Granted = true
+			e.Unwanted = false // as an earlier try of PinAgain may have left it
+		})
 	}
 }
 

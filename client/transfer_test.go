@@ -69,6 +69,15 @@ func TestRenewingALostHoldMakesNoOther(t *testing.T) {
 	_, err := hold.Read(patient(t), 0)
 	wantError(t, err, client.ErrReleased)
 	wantHolds(t, f, 0, 0)
+
+	// Its owner may pin again on purpose, but not once somebody has ended the hold.
+	hold, err = hold.PinAgain(patient(t))
+	check(t, err)
+	wantContent(t, hold)
+	f.releaseAll()
+	_, err = hold.PinAgain(patient(t))
+	wantError(t, err, client.ErrReleased)
+	wantHolds(t, f, 1, 0)
 }
 
 func TestOnlyTheShardTellsALossFromAFence(t *testing.T) {

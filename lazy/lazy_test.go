@@ -277,6 +277,13 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, f := s.open(t, Options{})
 		s.objects[0][9] ^= 1
+		var mend atomic.Bool
+		s.before = func(context.Context) error {
+			if mend.Swap(false) {
+				s.objects[0][9] ^= 1
+			}
+			return nil
+		}
 		var waiting sync.WaitGroup
 		waiting.Go(func() {
 			if err := s.read(t, f, 0, mib); err != nil {
@@ -285,8 +292,7 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 		})
 		time.Sleep(5 * time.Second)
 		check(t, s.read(t, f, layer.ChunkSize, block))
-		synctest.Wait()
-		s.objects[0][9] ^= 1
+		mend.Store(true)
 		waiting.Wait()
 	})
 }

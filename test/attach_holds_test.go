@@ -251,3 +251,31 @@ func TestCommandsWorkWithoutShardZero(t *testing.T) {
 	restored, err := os.ReadFile(filepath.Join(dir, "disk"))
 	w.expect(err == nil && string(restored) == "second", string(restored))
 }
+
+func TestAttachOutlastsAForcedStartThatLosesItsHold(t *testing.T) {
+	t.Parallel()
+	var urls expiry
+	tap := &storetap.Tap{Download: urls.download}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Shards: 1, Front: tap.Front}))
+	a := pushDisk(w)
+	time.Sleep(time.Second) // so that every replica has the snapshot
+	nodes := w.cluster.Nodes()
+	nodes[0].Kill()
+	a.start()
+	lost := w.holds(w.host)[0]
+	nodes[1].Kill()
+	nodes[2].Kill()
+	w.check(nodes[0].Start())
+	w.waitUntilStalled(nodes[0].URL)
+	w.cli(0, "force-start", "--yes")
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "resume")
+	w.wantHolds(w.host)
+
+	urls.now()
+	w.run(a.compare(), identical)
+	holds := w.holds(w.host)
+	w.expect(len(holds) == 1 && holds[0] != lost, holds)
+	a.interrupt()
+}

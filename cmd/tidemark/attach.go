@@ -86,13 +86,16 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	if err != nil {
 		return err
 	}
-	snapshot, err := lazy.Open(starting, hold, lazy.Options{Cache: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
+	source := &lastingHold{serving: serving}
+	source.current.Store(hold)
+	snapshot, err := lazy.Open(starting, source, lazy.Options{Cache: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
 	if err == nil {
 		err = a.serve(serving, snapshot, names)
 	}
 	if isHold(target) {
 		return err
 	}
+	hold = source.last()
 	signal.Stop(interrupts) // which waits for a signal that is being delivered
 	inUse := a.users.Load() > 0 || a.awaited.Load()
 	if inUse && len(interrupts) == 0 && !errors.Is(err, client.ErrReleased) {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -147,4 +149,51 @@ func holdOf(kept []client.Kept, target string) *client.Kept {
 		}
 	}
 	return nil
+}
+
+// A lastingHold is a layer.Source that pins its chain again if the catalog has
+// lost the hold, as the runbook for a forced start asks of every host. A hold
+// that somebody has released or fenced stays ended.
+type lastingHold struct {
+	// serving bounds pinning, because a pin that one read gave up on would be released.
+	serving context.Context
+	current atomic.Pointer[client.Hold]
+	pinning sync.Mutex
+}
+
+func (l *lastingHold) Chain() []*api.Layer { return l.current.Load().Chain() }
+
+func (l *lastingHold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	for {
+		hold := l.current.Load()
+		err := hold.ReadRange(ctx, i, p, offset)
+		if !errors.Is(err, client.ErrReleased) {
+			return err
+		}
+		if failure := l.replace(hold); failure != nil {
+			return failure
+		}
+	}
+}
+
+func (l *lastingHold) replace(gone *client.Hold) error {
+	l.pinning.Lock()
+	defer l.pinning.Unlock()
+	if l.current.Load() != gone {
+		return nil
+	}
+	hold, err := gone.PinAgain(l.serving)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "tidemark: the catalog has lost hold %s, and hold %s takes its place\n", gone.ID(), hold.ID())
+	l.current.Store(hold)
+	return nil
+}
+
+// last returns the hold to release, once no pin is under way.
+func (l *lastingHold) last() *client.Hold {
+	l.pinning.Lock()
+	defer l.pinning.Unlock()
+	return l.current.Load()
 }

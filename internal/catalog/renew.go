@@ -11,6 +11,10 @@ var errHoldInDoubt = errors.New("the shard has gone back in time and has no such
 
 // existingHold reads a holder's hold. One that is not there counts as released.
 func (tx *Tx) existingHold(id ids.Hold) (Hold, error) {
+	// A history that does not own the bucket may lack the hold, or have one that has ended.
+	if err := tx.State.Serving(); err != nil {
+		return Hold{}, err
+	}
 	h := Hold{ID: id}
 	if id.Holder != linkHolder && tx.get(holdKey(id), &h) {
 		return h, nil

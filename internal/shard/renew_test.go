@@ -87,8 +87,8 @@ func TestRenewingOnAShardThatLostTheHoldMakesNone(t *testing.T) {
 	forgetful, _ := newShard(t.Context())
 	holds := func() int64 { return forgetful.Arbiter.Committed().State().Counts.Holds }
 	before := holds()
-	added := must(forgetful.AddLayers(t.Context(), add))
 	got := must(forgetful.GetHold(t.Context(), &api.GetHoldRequest{Hold: hold.Id}))
+	added := must(forgetful.AddLayers(t.Context(), add))
 	if !added.Hold.Released || !got.Hold.Released || holds() != before {
 		t.Fatalf("got %v and %v, and %d more holds", added, got, holds()-before)
 	}
