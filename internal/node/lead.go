@@ -66,7 +66,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local := &server.Local{
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Peers: n.router.Peers(),
-			Era: rows.Era(), ColdStart: rows.ColdStart(),
+			Era: rows.Era(), ColdStart: rows.ColdStart(), Announce: owner.EnsureRecord,
 		},
 		Owner: owner,
 		Collector: &collector.Collector{

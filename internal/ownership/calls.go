@@ -87,6 +87,15 @@ func (o *Owner) reason() error {
 	return o.failure
 }
 
+// EnsureRecord returns once the buckets have a record of this shard, whichever history's it is.
+func (o *Owner) EnsureRecord(ctx context.Context) error {
+	err := o.round(ctx)
+	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+		return nil
+	}
+	return err
+}
+
 var errTakenOver = errors.New("an operator has had the shard take over the bucket")
 
 // TakeOver lets the shard replace exactly the records that an operator has seen.

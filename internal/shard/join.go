@@ -12,7 +12,8 @@ import (
 
 // Start must succeed before the shard gets any call, and before its collector
 // runs (I12). A new shard 0 starts the list with this many shards. Any other new
-// shard joins the list, then copies the fences, and only then may grant (I9).
+// shard announces itself in the bucket, then joins the list, then copies the fences,
+// and only then may grant (I9).
 func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
@@ -26,6 +27,11 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	if s.ID == 0 {
 		secret := rand.Text()
 		return do(func(tx *catalog.Tx) { tx.Found(secret, shards) })
+	}
+	if s.Announce != nil {
+		if err := s.Announce(ctx); err != nil {
+			return err
+		}
 	}
 	for after := uint32(0); ; {
 		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: after})

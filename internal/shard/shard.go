@@ -35,6 +35,9 @@ type Shard struct {
 	// These are the engine's count of the times that the shard has gone back, and
 	// its name for the last cold start.
 	Era, ColdStart uint64
+	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may
+	// answer its joining and then lose that commit, and its recovery must still find it (I12).
+	Announce func(context.Context) error
 	// Well reports whether other shards may forward to this one. Nil means that they may.
 	Well func() bool
 }
