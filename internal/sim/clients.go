@@ -60,7 +60,7 @@ func (w *world) found() {
 		w.addShard()
 	}
 	for _, c := range w.shards {
-		for !c.leader().serving {
+		for !c.leader().serving || !c.grants() {
 			w.sleep(maxHop)
 		}
 	}
@@ -70,6 +70,11 @@ func (w *world) found() {
 	if w.mix.Template {
 		w.makeTemplate()
 	}
+}
+
+func (c *cluster) grants() bool {
+	state := c.state()
+	return state.Serving() == nil
 }
 
 // makeTemplate gives a layer so many children that it forwards the next ones.

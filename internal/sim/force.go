@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -51,6 +51,8 @@ func (w *world) lull() {
 	w.faults = faults{}
 	w.setClocks()
 	if w.awaitSettling(); w.chance(0.7) {
+		w.acceptAll()
+		w.awaitSettling()
 		w.resumeAll()
 	}
 }
@@ -103,7 +105,6 @@ func (w *world) earlierLog(logs []log, table byte) version {
 
 // force turns a shard's nodes off, and starts it from an earlier log.
 func (w *world) force(c *cluster, table byte) {
-	const serialsPerMilli = 4096
 	logs, lost := w.historian.logs[c.id], c.ledger.version
 	if len(logs) == 0 {
 		return // it has never been ready
@@ -112,10 +113,8 @@ func (w *world) force(c *cluster, table byte) {
 	w.logf("shard %d is forced from commit %d back to commit %d", c.id, lost.index, log.index)
 	w.reachIf(log.era != lost.era, otherBranch)
 
-	// A forced start assumes that the clock is past every serial.
-	state := lost.view(c.id).State()
-	if past := time.UnixMilli(int64(state.NextSerial()/serialsPerMilli) + 1); past.After(c.floor) {
-		c.floor = past
+	if w.chance(0.25) { // no ID may rest on the clock (I14)
+		c.skew = w.skew(false)
 	}
 	// The nodes that knew of a later era than the log's may all be gone.
 	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1}
@@ -128,6 +127,7 @@ func (w *world) force(c *cluster, table byte) {
 	w.misled = true
 	w.historian.forced(c, lost)
 	w.client(w.upTo(maxSlow), w.operate)
+	w.client(w.upTo(10*maxHop), func() { w.takeOverSoon(c.id) })
 }
 
 // operate is what an operator and the hosts do after a forced start, or some of it.
@@ -149,6 +149,9 @@ func (w *world) operate() {
 	if w.chance(0.6) {
 		for range 1 + w.rand.IntN(4) {
 			w.sleep(w.upTo(w.mix.Span / 4))
+			if w.chance(0.6) {
+				w.acceptAll()
+			}
 			w.resumeAll()
 		}
 	}
@@ -168,13 +171,22 @@ func (w *world) pinAgain() {
 	}
 }
 
-// mend waits for the shards to settle by themselves. A new host must then be able
-// to pin every snapshot (P1), and a resume must leave only what is reachable (P4).
+// mend has the shards take over the bucket, and waits for them to settle by themselves.
+// Once the operator has accepted what they have lost, a new host must be able to pin
+// every snapshot (P1), and a resume must leave only what is reachable (P4).
 func (w *world) mend() {
 	h := w.historian
 	w.eventually(func() string {
 		if !h.settled {
+			w.takeOverAll()
 			return "no progress: the shards have not settled"
+		}
+		return ""
+	})
+	w.eventually(func() string {
+		if !h.settled || slices.ContainsFunc(h.states[:], func(s catalog.State) bool { return s.Losses.Missing > 0 }) {
+			w.acceptAll()
+			return "no progress: the missing layers have not been given up"
 		}
 		return ""
 	})
@@ -192,7 +204,10 @@ func (w *world) mend() {
 		w.insist(w.endClaim(h.claimsByName[n.Snapshot.String()]))
 	}
 	w.onEachShard(w.resumeCollector)
-	w.eventually(h.garbage)
+	w.eventually(func() string {
+		w.acceptAll() // the objects of the lost commits
+		return h.garbage()
+	})
 	w.removeNames()
 }
 

@@ -17,8 +17,9 @@ const (
 	maxRounds = 100
 
 	// lastingTables are the first letters of the rows that are kept for ever:
-	// the state, the holders and their boots, the fences, and the forced starts.
-	lastingTables = "moifE"
+	// the state, the holders and their boots, the fences, the forced starts, the
+	// epochs that have written a record, and the ranges of IDs that were issued.
+	lastingTables = "moifEOI"
 )
 
 // eventually waits until there is nothing to complain of. Its rounds grow, so

@@ -175,13 +175,16 @@ func (h *historian) written(row *claim, head ids.Layer) {
 		}
 		h.claims, h.claimsByName[row.name] = append(h.claims, row), row
 		h.granted(row)
-	case c == nil || row.stands:
+	case c == nil || row.stands || !c.stands:
 	case c.promised && !h.givenUp(c):
 		w.breach("reference lost: %s is gone, and nobody asked for that", c.name)
+	case !h.givenUp(c) && !w.operator.gaveUp(c.chain):
+		w.breach("dropped without acceptance: %s is gone, and no operator has given up a layer of its chain", c.name)
 	case c.promised && h.forcedAt[0] <= h.settledAt && slices.ContainsFunc(h.named, func(n catalog.Name) bool { return n.Snapshot.String() == c.name }):
 		w.breach("dangling name: %s is deleted, and has a name", c.name) // only one that shard 0 has got back could excuse that
 	default:
 		w.logf("%s ends", c.name)
+		w.reachIf(!h.givenUp(c), lossAccepted)
 		c.stands, c.promised = false, false
 	}
 }

@@ -76,7 +76,12 @@ func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
 		w.logf("shard %d is unsettled: %v", shard, unsettled(now))
 		w.reachIf(h.forcedAt[shard] == 0, unsettledByOther)
 	}
+	w.reachIf(now.Losses.Missing > 0, layerMarked)
+	w.reachIf(now.Losses.Unaccounted > 0, objectUnaccounted)
+	w.reachIf(before.Ownership.Foreign && !now.Ownership.Foreign, recordTakenOver)
 	switch {
+	case now.Losses.Alarms > 0:
+		w.breach("alarm raised: shard %d is paused with %q", shard, now.WhyPaused())
 	case now.Paused == before.Paused:
 	case now.Paused == "":
 		// It may now delete what it lost, and let go of what is above that.
@@ -92,8 +97,9 @@ func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
 	}
 }
 
-// noteSettling requires, once all are settled, that whatever stands is whole.
-// From then on it is promised, even if it had ended or been lost.
+// noteSettling requires, once all are settled, that whatever stands is whole, or
+// is marked as missing (I13). What is whole is promised from then on, even if it
+// had ended or been lost.
 func (h *historian) noteSettling() {
 	was := h.settled
 	h.settled = !slices.Contains(h.restarts[:], true) && !slices.ContainsFunc(h.states[:], unsettled)
@@ -107,9 +113,16 @@ func (h *historian) noteSettling() {
 		if !c.stands {
 			continue
 		}
-		c.promised = true
-		if flaw := h.flaw(c); flaw != "" {
+		head := c.chain[0]
+		flaw := h.flaw(c)
+		marked := !h.view(head.Shard).Whole(&h.states[head.Shard], head)
+		switch {
+		case !marked && flaw != "":
 			h.w.breach("settled broken: %s stands, but %s", c.name, flaw)
+		case marked && stateIn(h.view(head.Shard), head) >= catalog.Condemned:
+			h.w.breach("settled broken: %s stands, and its own layer was dropped", c.name)
+		case !marked:
+			c.promised = true
 		}
 	}
 }

@@ -23,7 +23,6 @@ type cluster struct {
 	id     ids.Shard
 	ledger ledger
 	skew   time.Duration // of the leader's wall clock
-	floor  time.Time     // which that clock never falls below; see force
 	nodes  []*node       // the last is the one that should lead
 }
 
@@ -91,6 +90,7 @@ func (n *node) start() (err error) {
 		Shard: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: time.Second, Epoch: n.name, EndEpoch: n.stop,
 	})
+	n.Announce = n.owner.EnsureRecord
 	n.collector = &collector.Collector{
 		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
@@ -110,9 +110,12 @@ func (n *node) start() (err error) {
 	}
 	w.logf("serves")
 	n.serving = true
-	chores := slices.Concat(n.owner.Chores(), n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
+	chores := slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
 	if w.historian != nil { // or they would only poll
 		chores = append(chores, n.settler.Chores()...)
+	}
+	for _, c := range n.owner.Chores() { // grants wait for these
+		w.spawn(n.name, 0, func() { n.repeat(c) })
 	}
 	for _, c := range chores {
 		w.spawn(n.name, w.upTo(w.pace), func() { n.repeat(c) })
@@ -146,12 +149,7 @@ func (n *node) stop(why error) {
 	}
 }
 
-func (n *node) Wall() time.Time {
-	if wall := dawn.Add(n.w.now + n.cluster.skew); wall.After(n.cluster.floor) {
-		return wall
-	}
-	return n.cluster.floor
-}
+func (n *node) Wall() time.Time { return dawn.Add(n.w.now + n.cluster.skew) }
 
 func (n *node) Monotonic() time.Duration { return n.w.now }
 
@@ -177,6 +175,9 @@ func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
 	n.order.Decide(func(tx *catalog.Tx) {
 		decide(tx)
 		paused = tx.State.Paused
+		if tx.State.Losses.Alarms > 0 {
+			paused = tx.State.WhyPaused()
+		}
 	}, func(err error) {
 		if err == nil && paused != "" && paused != operatorsPause {
 			n.w.oracle.alarm(n.cluster.id, paused)
@@ -223,7 +224,7 @@ func (n *node) repeat(c chore.Chore) {
 	w.current.turn = &n.turn
 	for w.sleep(0); !n.stopped; {
 		rest, err := c.Step(context.Background())
-		if prompt := w.freshLoads && c.Name == "compare loads"; rest >= 50*time.Millisecond && !prompt || err != nil {
+		if !n.prompt(c, err) && (rest >= 50*time.Millisecond || err != nil) {
 			rest += w.pace/2 + w.upTo(w.pace)
 		}
 		await(&w.scheduler, func(wake func(bool)) {
@@ -236,6 +237,11 @@ func (n *node) repeat(c chore.Chore) {
 			n.resting = slices.DeleteFunc(n.resting, (*sleeper).over)
 		})
 	}
+}
+
+// prompt reports whether a chore's next rest keeps its real length.
+func (n *node) prompt(c chore.Chore, err error) bool {
+	return err == nil && n.w.freshLoads && c.Name == "compare loads"
 }
 
 // over wakes the sleeper if its bell has rung, and reports whether it is awake.

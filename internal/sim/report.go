@@ -60,6 +60,10 @@ const (
 	grantedAfterSettling
 	executedAgain
 	trapSprung
+	recordTakenOver
+	layerMarked
+	objectUnaccounted
+	lossAccepted
 	pathCount
 )
 
@@ -114,6 +118,10 @@ var pathNames = [pathCount]string{
 	grantedAfterSettling: "a forced shard granted under a link",
 	executedAgain:        "a request was executed again",
 	trapSprung:           "a start was forced under a call between shards",
+	recordTakenOver:      "a shard took over a foreign record",
+	layerMarked:          "a recovery marked a layer as missing",
+	objectUnaccounted:    "an object was unaccounted for",
+	lossAccepted:         "a reference was dropped on an operator's word",
 }
 
 // Paths counts the schedules that reached each rare path.

@@ -60,9 +60,10 @@ type world struct {
 	mix    mix
 	faults faults // none, at the start and at the end
 
-	shards []*cluster
-	bucket *bucket
-	oracle *oracle
+	shards   []*cluster
+	bucket   *bucket
+	oracle   *oracle
+	operator *operator
 
 	historian *historian // only where starts are forced
 	trap      trap
@@ -83,7 +84,9 @@ type world struct {
 func (f Family) run(seed uint64, tracing bool) Result {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing}
 	w.mix = w.drawMix()
-	w.bucket, w.oracle = newBucket(w), newOracle(w)
+	w.bucket = newBucket(w)
+	w.oracle = newOracle(w)
+	w.operator = newOperator()
 	w.runUntilEndOf("script", func() { f.script(w) })
 	result := Result{Violation: w.violation, Steps: w.step, Reached: w.reached}
 	if tracing {
