@@ -116,6 +116,9 @@ func (w *world) force(c *cluster, table byte) {
 	if w.chance(0.25) { // no ID may rest on the clock (I14)
 		c.skew = w.skew(false)
 	}
+	if l := lately(w, w.oracle.layers); l != nil && l.deleteConfirmed && w.chance(0.3) {
+		w.bucket.put(l, false) // a late upload of the wrong bytes, which the log may take for sealed
+	}
 	// The nodes that knew of a later era than the log's may all be gone.
 	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1}
 	c.ledger.coldStart++
