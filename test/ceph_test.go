@@ -276,15 +276,19 @@ func (w onCeph) fullQuota() {
 	// Ever smaller files take up the last of the room.
 	for size := 16 << 20; size > 0 && len(kept) < 100; {
 		data := noise(size)
-		snapshot, err := w.pushFile(w.ctx, "", w.file(data), partSize)
+		snapshot, err := w.pushFile(w.within(patience/3), "", w.file(data), partSize)
 		if err == nil {
 			kept[snapshot] = data
 			continue
+		}
+		if strings.Contains(err.Error(), "takes no uploads: the bucket is full") {
+			break
 		}
 		w.wantText(err.Error(), "QuotaExceeded")
 		size /= 8
 	}
 	w.expect(len(kept) > 0 && len(kept) < 100, fmt.Sprint(len(kept), " snapshots to fit"))
+	w.statusSays("the bucket is full")
 	w.collectInCeph()
 	for snapshot, data := range kept {
 		w.wantFiles(snapshot, map[string][]byte{"disk": data})

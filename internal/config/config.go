@@ -43,8 +43,8 @@ type Node struct {
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
 
-	// BallastMiB is how much room is set aside in each bucket, so that it can
-	// still be emptied when it is full.
+	// BallastMiB is how much room is set aside in each bucket at first, so that it
+	// can still be emptied when it is full. The ballast grows in steps of this size.
 	BallastMiB int `toml:"ballast_mib"`
 
 	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
@@ -239,8 +239,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf(`backup_every: use a duration such as "6h", or leave it out`)
 	case n.BackupKeep != 0 && (n.BackupKeep < 2 || n.BackupEvery == 0):
 		return fmt.Errorf("backup_keep: use 2 or more, together with backup_every, or leave it out")
-	case n.BallastMiB < 1 || n.BallastMiB > 4096:
-		return fmt.Errorf("ballast_mib: use 1 to 4096")
+	case n.BallastMiB < 1 || n.BallastMiB > 1024:
+		return fmt.Errorf("ballast_mib: use 1 to 1024")
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:

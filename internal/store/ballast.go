@@ -9,11 +9,14 @@ import (
 	"time"
 )
 
-// The ballast is a few objects of zeros, which exist to be deleted when the
-// bucket is full. journal/full-bucket.md has the reasons for this design.
+// The ballast is objects of zeros, which exist to be deleted when the bucket is
+// full. It is deleted one piece at a time. It is written in rows, each of which
+// adds one object to every piece. journal/full-bucket.md has the reasons.
 const (
 	ballastPrefix = ownPrefix + "ballast/"
 	ballastPieces = 16
+	// maxRows keeps all the ballast on one page of a listing.
+	maxRows = 60
 	// wholeKey is deleted with the first piece, and written after the last. A
 	// node that misses it finds out for itself whether the bucket is full.
 	wholeKey = ballastPrefix + "whole"
@@ -45,7 +48,17 @@ type ballast struct {
 	awaitedSince time.Time
 }
 
-func pieceKey(piece int) string { return fmt.Sprintf("%s%02d", ballastPrefix, piece) }
+const ballastKeyFormat = ballastPrefix + "%02d-%02d"
+
+func ballastKey(piece, row int) string { return fmt.Sprintf(ballastKeyFormat, piece, row) }
+
+// pieceKeys returns every key that a piece can have, so that deleting it takes no listing.
+func pieceKeys(piece int) (keys []string) {
+	for row := range maxRows {
+		keys = append(keys, ballastKey(piece, row))
+	}
+	return keys
+}
 
 func pieceDelay(piece int) time.Duration {
 	if piece == 0 {
@@ -71,7 +84,7 @@ func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 			break
 		}
 		// The write shows whether this has worked.
-		b.bucket.Delete(ctx, []string{wholeKey, trialKey, pieceKey(piece)})
+		b.bucket.Delete(ctx, append(pieceKeys(piece), wholeKey, trialKey))
 		err = b.notice(write())
 	}
 	return err
@@ -86,8 +99,32 @@ func (b *ballast) isWhole(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// refill writes the missing pieces of a ballast of this size. It declares the
-// ballast whole only if there is room beside it, so that a bucket at its quota
+// rowsNeeded returns how many rows of this size the bucket calls for. A store lets
+// concurrent uploads pass its quota together, so the ballast grows to an eighth of
+// the first page of layers. That covers 125 uploads in a large repository, and
+// never crowds out a small one.
+func (b *ballast) rowsNeeded(ctx context.Context, rowSize int64) (int, error) {
+	layers, _, err := b.bucket.List(ctx, layersPrefix, "")
+	var total int64
+	for _, o := range layers {
+		total += o.Size
+	}
+	return int(min(1+total/8/rowSize, maxRows)), err
+}
+
+// rowsIn returns how many rows a ballast has, or had before pieces were deleted.
+func rowsIn(listed []Object) (rows int) {
+	for _, o := range listed {
+		var piece, row int
+		if _, err := fmt.Sscanf(o.Key, ballastKeyFormat, &piece, &row); err == nil {
+			rows = max(rows, row+1)
+		}
+	}
+	return min(rows, maxRows)
+}
+
+// refill writes what is missing of a ballast with rows of this size. It declares
+// the ballast whole only if there is room beside it, so that a bucket at its quota
 // does not open and close for uploads all the time.
 func (b *ballast) refill(ctx context.Context, size int64) error {
 	listed, _, err := b.bucket.List(ctx, ballastPrefix, "")
@@ -101,9 +138,17 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 		}
 	}
 	// If the room runs out, it must have gone to the pieces that are deleted first.
+	rows, err := b.rowsNeeded(ctx, size)
+	if err != nil {
+		return err
+	}
+	rows = max(rows, rowsIn(listed))
 	for piece := range ballastPieces {
-		if !hasKey(listed, pieceKey(piece)) {
-			if err := b.create(ctx, pieceKey(piece), size/ballastPieces); err != nil {
+		for _, key := range pieceKeys(piece)[:rows] {
+			if hasKey(listed, key) {
+				continue
+			}
+			if err := b.create(ctx, key, size/ballastPieces); err != nil {
 				return err
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 func fillUp(b *memoryBucket) {
 	b.with(func() {
-		b.quota = 10 * testBallast
+		b.quota = 8 * testBallast
 		b.fill()
 	})
 }
@@ -16,7 +16,7 @@ func fillUp(b *memoryBucket) {
 func piecesLeft(b *memoryBucket) (count int) {
 	b.with(func() {
 		for piece := range ballastPieces {
-			if b.objects[pieceKey(piece)] != nil {
+			if b.objects[ballastKey(piece, 0)] != nil {
 				count++
 			}
 		}
@@ -74,6 +74,33 @@ func TestBallastOutlastsUploadsInFlight(t *testing.T) {
 	})
 }
 
+func TestBallastGrowsToCoverUploadsThatPassTheQuotaTogether(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
+		const layers = 200 * testBallast
+		b.with(func() { b.objects["layers/filler"] = make([]byte, layers) })
+		time.Sleep(2 * probeEvery)
+		first.stop()
+		var whole int
+		b.with(func() {
+			whole = b.used() - layers
+			b.quota = b.used() - 5*testBallast
+		})
+		if whole > layers/7 {
+			t.Errorf("the ballast has grown to %d bytes", whole)
+		}
+		restarted := startNode(t, first.Repository(), b)
+		time.Sleep(patience)
+		wantError(t, "a record and a deletion", errors.Join(restarted.advance(), restarted.deleteFrom(0)), nil)
+		time.Sleep(3 * patience)
+		restarted.wantWorking()
+		b.with(func() {
+			if b.used() < whole-100 { // the records have changed
+				t.Errorf("%d of %d bytes are back", b.used(), whole)
+			}
+		})
+	})
+}
+
 func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
 		second := startNode(t, first.Repository(), b)
@@ -91,7 +118,7 @@ func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
 
 func TestLostBallastComesBackAndStopsNoUpload(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
-		for _, key := range []string{pieceKey(7), wholeKey} {
+		for _, key := range []string{ballastKey(7, 0), wholeKey} {
 			b.with(func() { delete(b.objects, key) })
 			for range 2 * probeEvery / time.Second {
 				n.wantWorking()

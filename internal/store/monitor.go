@@ -99,7 +99,7 @@ func wrongClock(bucket Bucket, limit time.Duration) error {
 type MonitorOptions struct {
 	Health      *health.Registry
 	Log         *slog.Logger
-	BallastSize int64 // in bytes, for each bucket
+	BallastSize int64 // in bytes, of one row of each bucket's ballast
 }
 
 // Monitor checks the buckets, and then keeps looking at them and keeps their
@@ -275,7 +275,7 @@ func (m *monitor) report() {
 	m.problem("bucket_ignores_conditions", unfit,
 		"Nothing is deleted meanwhile, and uploads will stop. Undo the change to the store, or to a proxy before it (docs/stores.md).")
 	m.problem("bucket_full", m.ballast.full.err(),
-		"Uploads and backups are refused until there is room for twice ballast_mib. Delete snapshots, or raise the quota; if deletion stands still too, raise it.")
+		"Uploads and backups are refused until the ballast is back, with room beside it. Delete snapshots, or raise the quota; if deletion stands still too, raise it.")
 }
 
 // problem reports one kind of problem if it has a cause, and withdraws it if not.

@@ -312,7 +312,7 @@ func TestWhatAnIdleNodeAsksOfABucket(t *testing.T) {
 		})
 		time.Sleep(time.Hour)
 		b.with(func() {
-			if b.reads > 62*60 || b.writes > 6*60 {
+			if b.reads > 62*60 || b.writes > 7*60 {
 				t.Errorf("in an hour it made %d reads, and %d writes and listings", b.reads, b.writes)
 			}
 		})
