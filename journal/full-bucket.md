@@ -55,6 +55,9 @@ quota of 2,500. Worse, a small bucket with much churn would in the end have been
 It now grows to an eighth of what the first page of a listing of layers shows. Those are bytes that are really there, all nodes
 see the same number, and for a large repository it is the size of 125 average uploads.
 
+`make ceph` then met the same limit. Its clusters had the 1 MiB that clusters on one machine are given, a push in parts passed
+the quota by more, and deletion stood still. It now runs with the default of a real node.
+
 ## What is left
 
 - A bucket that is further over its quota than the ballast is large needs an operator, and `status` says so. That includes a young

@@ -70,6 +70,7 @@ func enterCeph(t *testing.T, ceph *localceph.Ceph) onCeph {
 	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Stores = []config.Store{bucket}
+		c.BallastMiB = config.Default().BallastMiB // as on a real node; the local store needs less
 		c.Collector.MarkRest = time.Second
 		c.Collector.ReconcileRest = 2 * time.Second
 	}})

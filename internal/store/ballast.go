@@ -22,8 +22,6 @@ const (
 	wholeKey = ballastPrefix + "whole"
 	// trialKey is written and deleted to learn whether there is room.
 	trialKey = ballastPrefix + "trial"
-	// maxTrial bounds the size of that object.
-	maxTrial = 64 << 20
 
 	// secondPieceAfter is how long a bucket has been full before the second piece
 	// may go. The time doubles for each piece, so that the last one outlives
@@ -59,6 +57,9 @@ func pieceKeys(piece int) (keys []string) {
 	}
 	return keys
 }
+
+// headroom is how much must be free beside a ballast with rows of this size.
+func headroom(rowSize int64) int64 { return min(rowSize/2, 64<<20) }
 
 func pieceDelay(piece int) time.Duration {
 	if piece == 0 {
@@ -133,7 +134,7 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 	}
 	wasFull := b.full.err() != nil
 	if wasFull {
-		if err := b.tryRoom(ctx, size); err != nil {
+		if err := b.tryRoom(ctx, headroom(size)); err != nil {
 			return err
 		}
 	}
@@ -156,7 +157,7 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 	if !wasFull && hasKey(listed, wholeKey) {
 		return nil
 	}
-	if err := b.tryRoom(ctx, size); err != nil {
+	if err := b.tryRoom(ctx, headroom(size)); err != nil {
 		return err
 	}
 	if err := b.create(ctx, wholeKey, 1); err != nil {
@@ -182,7 +183,7 @@ func (b *ballast) create(ctx context.Context, key string, size int64) error {
 // tryRoom returns nil if the bucket takes an object of this size. If it is full,
 // the other nodes are told.
 func (b *ballast) tryRoom(ctx context.Context, size int64) error {
-	err := b.notice(b.bucket.Create(ctx, trialKey, make([]byte, min(size, maxTrial))))
+	err := b.notice(b.bucket.Create(ctx, trialKey, make([]byte, size)))
 	keys := []string{trialKey}
 	if errors.Is(err, ErrFull) {
 		keys = append(keys, wholeKey)

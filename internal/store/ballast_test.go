@@ -104,7 +104,7 @@ func TestBallastGrowsToCoverUploadsThatPassTheQuotaTogether(t *testing.T) {
 func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, first *testNode) {
 		second := startNode(t, first.Repository(), b)
-		b.with(func() { b.quota = b.used() + testBallast/2 })
+		b.with(func() { b.quota = b.used() + testBallast/3 })
 		wantError(t, "an upload that fits, and is abandoned", first.allowUpload(testBallast/4), nil)
 		time.Sleep(2 * probeEvery)
 		first.wantProblems()

@@ -223,7 +223,7 @@ func (m *monitor) suspectQuota(ctx context.Context) bool {
 		return false
 	}
 	// No more than refill asks for, or the bucket would be full and not full by turns.
-	_ = m.notice(m.ballast.tryRoom(ctx, min(size, m.BallastSize)))
+	_ = m.notice(m.ballast.tryRoom(ctx, min(size, headroom(m.BallastSize))))
 	return true
 }
 
