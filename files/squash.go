@@ -53,51 +53,6 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 
 // merge builds one layer that does what all but the first few of a chain do.
 func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) (*layer.Object, error) {
-	var inputs []layer.Input
-	for _, m := range chain.Images() {
-		extents := decidedAbove(m, kept)
-		pieces := func(yield func(layer.Piece) bool) {
-			for _, e := range extents {
-				for p := range m.Pieces(e.Offset, e.Length) {
-					if !yield(p) {
-						return
-					}
-				}
-			}
-		}
-		file, err := j.scratch()
-		if err == nil {
-			err = fill(ctx, chain, file, m.Size, pieces, j.progress.begin("merge "+m.Name, dataIn(pieces)))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("merging %s: %w", m.Name, err)
-		}
-		inputs = append(inputs, layer.Input{Name: m.Name, Size: m.Size, Data: file, Extents: extents, Whole: kept == 0})
-	}
-	return j.build(ctx, inputs)
-}
-
-// decidedAbove returns the blocks of a file that the kept layers alone would get wrong.
-func decidedAbove(m *layer.Image, kept int) (extents []layer.Extent) {
-	var end int64
-	add := func(from, to int64, zero bool) {
-		from, to = max(from, end), min(to, m.Size)
-		switch n := len(extents) - 1; {
-		case from >= to:
-			return
-		case n >= 0 && from == end && extents[n].Zero == zero:
-			extents[n].Length += to - from
-		default:
-			extents = append(extents, layer.Extent{Offset: from, Length: to - from, Zero: zero})
-		}
-		end = to
-	}
-	for p := range m.Pieces(0, m.Size) {
-		if p.Layer >= kept {
-			// Where the file was once cut within a block, the block has two sources.
-			add(layer.RoundDown(p.Offset), layer.RoundUp(p.Offset), false)
-			add(layer.RoundUp(p.Offset), layer.RoundUp(p.Offset+p.Length), p.Chunk == nil)
-		}
-	}
-	return extents
+	scratch := func() (layer.Scratch, error) { return j.scratch() }
+	return layer.Builder{NewScratch: scratch}.Merge(ctx, chain, kept)
 }

@@ -32,6 +32,26 @@ type Input struct {
 	Whole bool
 	// Base, if set, is the parent's file. Blocks that equal it become holes.
 	Base *Image
+	// Removed says that the file no longer exists. Only Name may be set with it.
+	Removed bool
+}
+
+// A Builder makes layers.
+type Builder struct {
+	// NewScratch is called up to once for each worker, one call at a time. The
+	// caller closes those files when it has finished with the Object.
+	NewScratch func() (Scratch, error)
+	// Progress, if set, is told of the bytes read, by many goroutines.
+	Progress func(n int64)
+	// Workers bounds the cores that are used. The default is all.
+	Workers int
+	// Parent is the chain on which Build's layer will lie, or nil for a root.
+	Parent *Chain
+}
+
+// Build makes a layer of some files.
+func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
+	return Build(ctx, b.NewScratch, b.Progress, inputs...)
 }
 
 // Build makes a layer of some files, on all cores. It calls newScratch up to
@@ -55,7 +75,7 @@ func Build(ctx context.Context, newScratch func() (Scratch, error), progress fun
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name, err)
 		}
-		v := &version{name: in.Name, size: in.Size, whole: in.Whole}
+		v := &version{name: in.Name, size: in.Size, whole: in.Whole, removed: in.Removed}
 		for _, p := range packers {
 			for _, e := range p.extents {
 				v.extents = appendExtent(v.extents, e)
@@ -71,6 +91,7 @@ func Build(ctx context.Context, newScratch func() (Scratch, error), progress fun
 		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
 	}
 	o.add(append(sums, segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})...)
+	o.tail = tail
 	o.Kind = kindOf(tail)
 	o.IndexCost = indexCost(tail, versions)
 	return o, nil

@@ -22,9 +22,10 @@ type Source interface {
 
 // A Chain is the files of a stack of layers. It is safe for concurrent use.
 type Chain struct {
-	source Source
-	images map[string]*Image
-	costs  []int64 // of each layer's index
+	source  Source
+	images  map[string]*Image
+	indexes [][]*version
+	costs   []int64 // of each layer's index
 }
 
 // Open fetches the indexes of all layers at once, with one read for each.
@@ -47,14 +48,48 @@ func OpenWithin(ctx context.Context, source Source, indexBudget int64) (*Chain, 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	c.assemble(indexes)
+	return c, nil
+}
+
+// Depth returns the number of layers.
+func (c *Chain) Depth() int { return len(c.indexes) }
+
+// Extend returns the chain of source, without a request. Its last layer must be
+// the object, and the others must be the first layers of c. A nil c has no layers.
+func (c *Chain) Extend(source Source, o *Object) (*Chain, error) {
+	kept := len(source.Chain()) - 1
+	next := &Chain{source: source, images: map[string]*Image{}}
+	var indexes [][]*version
+	if kept > 0 {
+		if c == nil || kept > c.Depth() || c.source.Chain()[kept-1].Id != source.Chain()[kept-1].Id {
+			return nil, fmt.Errorf("the new layer does not lie on this chain")
+		}
+		indexes = slices.Clone(c.indexes[:kept])
+		next.costs = slices.Clone(c.costs[:kept])
+	}
+	versions, err := decodeTail(o.tail, kept, o.Size-int64(len(o.tail)), &budget{limit: DefaultIndexBudget})
+	if err != nil {
+		return nil, err
+	}
+	next.costs = append(next.costs, o.IndexCost)
+	next.assemble(append(indexes, versions))
+	return next, nil
+}
+
+func (c *Chain) assemble(indexes [][]*version) {
+	c.indexes = indexes
 	for _, v := range slices.Concat(indexes...) {
+		if v.removed {
+			delete(c.images, v.name)
+			continue
+		}
 		if c.images[v.name] == nil || v.whole {
 			c.images[v.name] = &Image{Name: v.name, chain: c}
 		}
 		image := c.images[v.name]
 		image.Size, image.versions = v.size, append(image.versions, v)
 	}
-	return c, nil
 }
 
 func (c *Chain) readIndex(ctx context.Context, i int, memory *budget) ([]*version, error) {

@@ -7,6 +7,7 @@ type version struct {
 	name    string
 	size    int64
 	whole   bool
+	removed bool
 	layer   int
 	extents []extent
 	chunks  []Chunk
@@ -48,6 +49,9 @@ func encodeTail(versions []*version) []byte {
 	b := binary.AppendUvarint(nil, uint64(len(versions)))
 	for _, v := range versions {
 		b = append(binary.AppendUvarint(b, uint64(len(v.name))), v.name...)
+		if v.removed {
+			v.size = maxFileSize
+		}
 		b = appendFlagged(b, v.size, v.whole)
 		b = binary.AppendUvarint(b, uint64(len(v.extents)))
 		var end int64
@@ -136,6 +140,7 @@ func (p *parser) version(layer int) *version {
 	p.require(CheckName(v.name) == nil, "name")
 	size := p.number("file size", 0, 2*maxFileSize+1)
 	v.size, v.whole = size>>1, size&1 == 1
+	v.removed = v.size == maxFileSize
 
 	var end, data int64
 	count := p.number("count of extents", 0, int64(len(p.rest)/2))

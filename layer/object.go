@@ -17,6 +17,7 @@ type Object struct {
 	IndexCost int64
 
 	segments []segment
+	tail     []byte
 }
 
 // A segment is a range of an Object. It is in scratch space, or it is a chunk
