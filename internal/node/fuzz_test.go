@@ -51,8 +51,10 @@ func FuzzEveryCall(f *testing.F) {
 			return
 		}
 		before := panics.Last()
-		if target.valid == nil {
-			target.furnish(t)
+		if target.stale {
+			// An earlier input may have rightly stopped grants, say by listing a shard
+			// that nobody runs. Then the old things must do.
+			_ = target.furnish(t.Context(), 2*time.Second)
 		}
 		request := dynamicpb.NewMessage(method.Input())
 		if proto.Unmarshal(data, request) == nil {
@@ -137,8 +139,9 @@ type target struct {
 	url string
 	sdk *client.Client
 	// valid has what stands for a field's name in a request: mostly the ID of
-	// something that exists. It is nil after a call that may have ended that thing.
+	// something that exists.
 	valid map[string]string
+	stale bool // a call may have ended one of those things
 }
 
 func startNode(f *testing.F) *target {
@@ -164,26 +167,38 @@ func startNode(f *testing.F) *target {
 	f.Cleanup(running.Wait)
 	sdk, err := client.New(client.Config{Nodes: c.Founders})
 	check(f, err)
-	return &target{url: c.URL, sdk: sdk}
+	n := &target{url: c.URL, sdk: sdk}
+	check(f, n.furnish(ctx, time.Minute))
+	return n
 }
 
 // furnish makes a new holder, hold, layer and snapshot.
-func (n *target) furnish(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+func (n *target) furnish(ctx context.Context, timeout time.Duration) error {
+	n.stale = false
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	host, err := n.sdk.Register(ctx, "host", rand.Text())
-	check(t, err)
+	if err != nil {
+		return err
+	}
 	draft, err := host.AddLayers(ctx, "", client.Bytes("disk", []byte("low tide")))
-	check(t, err)
+	if err != nil {
+		return err
+	}
 	snapshot, err := draft.Publish(ctx, "namespace", nil)
-	check(t, err)
+	if err != nil {
+		return err
+	}
 	hold, err := host.Pin(ctx, snapshot.Id)
-	check(t, err)
+	if err != nil {
+		return err
+	}
 	n.valid = map[string]string{
 		"holder": host.ID(), "hold": hold.ID(), "snapshot": snapshot.Id,
 		"layer": snapshot.Head, "layers": snapshot.Head, "head": snapshot.Head, "parent": snapshot.Head,
 		"sha256": strings.Repeat("0", 64), "name": "app:1", "page_token": "",
 	}
+	return nil
 }
 
 // fillIn replaces the strings that name a field, so that requests get past the first checks.
@@ -225,7 +240,7 @@ func (n *target) post(t *testing.T, procedure, contentType string, body []byte) 
 	defer reply.Body.Close()
 	_, _ = io.Copy(io.Discard, reply.Body) // only so that the connection is used again
 	if reply.StatusCode == http.StatusOK && endsThings(procedure) {
-		n.valid = nil
+		n.stale = true
 	}
 }
 
