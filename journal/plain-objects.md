@@ -81,4 +81,8 @@ and ended after it got 412.
 - A reply on a trunk could have at most 1 MiB, and a larger one became `unavailable`. With a URL for each part, a chain of very large
   layers could have been pinned and never read. Such a call is now repeated over plain HTTP.
 - Ceph answers a bad signature at once and hangs up, so the sender of a large body may see a broken pipe and no status.
+- **Not solved:** Ceph lets PUTs that end together take a bucket past its quota. With parts of 8 MiB it went about 1.5 MiB past, which a
+  ballast of 1 MiB could not make up. No ownership record could be written, so nothing was deleted. `status` said so, and advised
+  raising the quota. `FullQuota` in `make ceph` failed in that way twice out of two. It now has the default [ballast](full-bucket.md)
+  of 64 MiB, but many hosts with parts of 32 MiB could go past that too.
 - Amazon S3 and newer versions of Ceph have not been run.
