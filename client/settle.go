@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 )
 
@@ -35,7 +37,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		go func() {
 			defer c.paid()
 			ctx := context.WithoutCancel(ctx) // Close ends it
-			if resp, err := send(ctx, req); err == nil && !resp.GetHold().GetReleased() {
+			if resp, err := send(ctx, withoutUploadURLs(req)); err == nil && !resp.GetHold().GetReleased() {
 				_ = c.sendRelease(ctx, n, resp.GetHold().GetId())
 			} else if err == nil || grantedNothing(err) {
 				n.end()
@@ -56,6 +58,18 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		n.unwanted()
 	}
 	return resp, err
+}
+
+// withoutUploadURLs is for a request that is repeated only to learn its hold. A
+// node that signs no uploads, as when the bucket is full, can still answer that.
+func withoutUploadURLs[Req any](req *Req) *Req {
+	add, isAdd := any(req).(*api.AddLayersRequest)
+	if !isAdd {
+		return req
+	}
+	add = proto.CloneOf(add)
+	add.Presign = false
+	return any(add).(*Req)
 }
 
 // release ends a hold, in the background if the caller gives up first.
