@@ -34,6 +34,7 @@ type guard struct {
 	silent    fault // why the last poll got no answer
 	unmarked  fault // the last poll found no marker
 	ballast   ballast
+	deletes   hedger
 }
 
 // A fault is an error that lasts, and when it began. It is safe for concurrent use.

@@ -135,7 +135,8 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 		b := batches[bucket]
 		var answers []error
 		for some := range slices.Chunk(b.keys, pageSize) {
-			answers = append(answers, l.buckets[bucket].Delete(ctx, some)...)
+			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
+			answers = append(answers, hedge(ctx, &l.guards[bucket].deletes, request)...)
 		}
 		for k, err := range answers {
 			if err != nil {

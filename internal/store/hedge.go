@@ -1,0 +1,70 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A hedger sends a request again when its reply is late, and takes whichever reply
+// comes first. A reply that is lost in silence then costs a few usual round trips,
+// and not a timeout. It is only for requests that may safely be repeated.
+type hedger struct {
+	usual atomic.Int64 // a moving average of how long replies have taken
+}
+
+const (
+	// A reply is late after this many times the usual wait, or after leastPatience.
+	lateFactor    = 4
+	leastPatience = 50 * time.Millisecond
+	// firstPatience is used until some reply has come.
+	firstPatience = time.Second
+	// After this many tries the pauses double, in case the store is only slow.
+	promptTries = 4
+)
+
+func (h *hedger) patience() time.Duration {
+	usual := time.Duration(h.usual.Load())
+	if usual == 0 {
+		return firstPatience
+	}
+	return max(lateFactor*usual, leastPatience)
+}
+
+func (h *hedger) note(took time.Duration) {
+	const weight = 8
+	usual := h.usual.Load()
+	if usual == 0 {
+		usual = int64(took)
+	}
+	h.usual.Store(usual + (int64(took)-usual)/weight)
+}
+
+// hedge returns the first result of request, which must return soon after its context ends.
+func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) T {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan T, 1)
+	patience := h.patience()
+	for tries := 1; ; tries++ {
+		go func() {
+			began := time.Now()
+			result := request(ctx)
+			if ctx.Err() == nil {
+				h.note(time.Since(began))
+			}
+			select {
+			case first <- result:
+			default:
+			}
+		}()
+		if tries > promptTries {
+			patience *= 2
+		}
+		select {
+		case result := <-first:
+			return result
+		case <-time.After(patience):
+		}
+	}
+}
