@@ -74,7 +74,7 @@ func TestAFullBucketIsEmptied(t *testing.T) {
 
 func TestTheMarkerIsPutBack(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	node := w.cluster.Nodes()[0]
 	before := w.publish("", 1)
 	w.check(os.Remove(objectPath(w.store, "tidemark/repository.json")))

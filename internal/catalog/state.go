@@ -24,6 +24,7 @@ type State struct {
 
 	Mark, Reconcile Pass
 	Counts          Counts
+	Recent          Recent
 	Recovery        Recovery
 	Ownership       Ownership
 	Losses          Losses
@@ -65,6 +66,7 @@ func (s *State) fields(c *codec) {
 	s.Recovery.fields(c)
 	s.Ownership.fields(c)
 	s.Losses.fields(c)
+	s.Recent.fields(c)
 	s.serials.fields(c)
 	c.text(&s.Secret)
 	c.text(&s.fingerprintKey)

@@ -69,7 +69,9 @@ const (
 	pageRest = 8 * time.Millisecond
 	slowRest = time.Second
 	// sweepers is how many batches of DELETEs may be under way.
-	sweepers = 4
+	sweepers = 8
+	// idleRest is that of a chore which is woken when it has work.
+	idleRest = time.Minute
 )
 
 // Chores returns the collector's work. It is called once.
@@ -81,6 +83,7 @@ func (c *Collector) Chores() []chore.Chore {
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
+		{Name: "reconcile recent layers", Step: (&reconcileRecent{Collector: c}).step},
 		{Name: "look for every layer", Step: (&lookForLayers{Collector: c}).step},
 		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},

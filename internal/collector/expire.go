@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // advance moves the horizon.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) { tx.AdvanceHorizon() })
+	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) {
+		tx.AdvanceHorizon()
+		tx.AgeRecent(store.TransferLife.Milliseconds())
+	})
 }
 
 // expire drops the token records and tombstones that the horizon has passed.

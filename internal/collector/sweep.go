@@ -66,10 +66,7 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	case page.Uncovered:
 		return pollRest, nil
 	default:
-		return slowRest, view.Err()
-	}
-	if page.Last != 0 && !page.Uncovered {
-		s.condemned.Ring() // there may be work for another sweeper
+		return idleRest, view.Err()
 	}
 	// A lost reply would cost each layer of a deep chain seconds in deleteAgain.
 	if s.delete(ctx, doomed) == nil {
@@ -78,8 +75,8 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	return 0, s.delete(ctx, doomed)
 }
 
-// take returns the parents of the layers that have just been deleted, and then the
-// next entries of the queue.
+// take returns the parents of the layers that have just been deleted or, if there are
+// none, the next entries of the queue. A deep chain thus climbs in small, quick batches.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
 	covered := s.Owner.Covered()
 	s.mu.Lock()
@@ -87,13 +84,16 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 	children := s.deleted[:min(len(s.deleted), s.Sizes.Batch)]
 	s.deleted = s.deleted[len(children):]
 	doomed := view.DoomedParents(covered, children)
-	page := view.Doomed(covered, catalog.From(s.taken), s.Sizes.Batch)
-	s.taken = max(s.taken, page.Last)
-	if len(s.deleted) > 0 {
-		s.condemned.Ring()
+	var page catalog.DoomedPage
+	if len(doomed) == 0 {
+		page = view.Doomed(covered, catalog.From(s.taken), s.Sizes.Batch)
+		s.taken = max(s.taken, page.Last)
+		doomed = page.Doomed
+	}
+	if len(doomed) > 0 || len(s.deleted) > 0 {
+		s.condemned.Ring() // there may be work for another sweeper
 	}
 	// Siblings name the same parent, and a batch that repeats a key can crash Ceph's gateway.
-	doomed = append(doomed, page.Doomed...)
 	slices.SortFunc(doomed, func(a, b catalog.Doomed) int { return cmp.Compare(a.Place(), b.Place()) })
 	return slices.CompactFunc(doomed, func(a, b catalog.Doomed) bool { return a.Place() == b.Place() }), page
 }
@@ -108,6 +108,7 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 		s.again = catalog.Span{Through: s.aged}
 		s.aged = s.taken
 		s.mu.Unlock()
+		s.condemned.Ring() // in case a pause has ended, or a stray was adopted
 		return slowRest, view.Err()
 	}
 	s.again.After = page.Last

@@ -97,3 +97,33 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 		t.Errorf("%d are doomed, and the losses are %+v", doomed(), losses)
 	}
 }
+
+func TestALateUploadIsFoundWithoutListingTheOlderLayers(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	var serials []uint64
+	for range 3 { // an hour apart
+		must(t, c.do(t.Context(), func(tx *catalog.Tx) {
+			tx.AgeRecent(0)
+			serial, _ := tx.LoadFiller(catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]catalog.Filler, 1), catalog.LinkAnswer{})
+			serials = append(serials, serial)
+			tx.Propose([]uint64{serial})
+		}))
+	}
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(catalog.From(0), 100)) }))
+	doomed := func() []catalog.Doomed { return view.Doomed(c.Owner.Covered(), catalog.From(0), 100).Doomed }
+	gone := doomed()
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Confirm(gone) }))
+
+	c.Store = &strewn{serials: serials}
+	for r := (&reconcileRecent{Collector: c}); ; {
+		_, err := r.step(t.Context())
+		must(t, err)
+		if r.walk == nil {
+			break
+		}
+	}
+	if strays := doomed(); len(strays) != 2 || strays[0].Layer().Serial != serials[1] {
+		t.Errorf("the uploads of %v landed late, and the strays are %v", serials, strays)
+	}
+}

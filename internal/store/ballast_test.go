@@ -65,7 +65,7 @@ func TestBallastOutlastsUploadsInFlight(t *testing.T) {
 		second := startNode(t, first.Repository(), b)
 		fillUp(b)
 		b.with(func() { b.greedy = true })
-		for began := time.Now(); time.Since(began) < transferLife+time.Minute; time.Sleep(time.Second) {
+		for began := time.Now(); time.Since(began) < TransferLife+time.Minute; time.Sleep(time.Second) {
 			wantError(t, "a record", errors.Join(first.advance(), second.advance()), ErrFull)
 		}
 		b.with(func() { b.greedy = false })

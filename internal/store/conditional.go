@@ -79,7 +79,7 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) error {
 	sum := md5.Sum(data) // the one checksum that every store checks
 	headers["Content-Md5"] = base64.StdEncoding.EncodeToString(sum[:])
-	t, err := s.presign(http.MethodPut, key, nil, headers, transferLife)
+	t, err := s.presign(http.MethodPut, key, nil, headers, TransferLife)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,8 +34,10 @@ type guard struct {
 	unfit     fault // an ErrUnfit
 	silent    fault // why the last poll got no answer
 	unmarked  fault // the last poll found no marker
-	ballast   ballast
-	deletes   hedger
+	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
+	recognised atomic.Bool
+	ballast    ballast
+	deletes    hedger
 }
 
 // A fault is an error that lasts, and when it began. It is safe for concurrent use.
@@ -125,6 +128,19 @@ func (g *guard) mayRely() error {
 	return g.refuse(g.unfit.err())
 }
 
+// mayClaim is mayRely for ownership records and claims, without which a shard that has
+// started cold grants nothing. They are the same in every bucket, so they can do without
+// the marker, which says in which order the buckets come.
+func (g *guard) mayClaim() error {
+	for _, other := range g.layers.guards {
+		cause := other.unchecked.err()
+		if cause != nil && !(other.recognised.Load() && errors.Is(cause, ErrMissing)) {
+			return other.refuse(cause)
+		}
+	}
+	return g.refuse(g.unfit.err())
+}
+
 // notice learns from any reply that the bucket has become unfit.
 func (g *guard) notice(err error) error {
 	if errors.Is(err, ErrUnfit) {
@@ -149,7 +165,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 		}
 		return ignoreVersioning(g.ballast.withRoom(ctx, create))
 	}
-	if err := g.mayRely(); err != nil {
+	if err := g.mayClaim(); err != nil {
 		return err
 	}
 	return g.ballast.withRoom(ctx, create)
@@ -164,7 +180,7 @@ func ignoreVersioning(err error) error {
 }
 
 func (g *guard) Replace(ctx context.Context, key string, data []byte, version string) error {
-	if err := g.mayRely(); err != nil {
+	if err := g.mayClaim(); err != nil {
 		return err
 	}
 	return g.ballast.withRoom(ctx, func() error { return g.notice(g.Bucket.Replace(ctx, key, data, version)) })

@@ -13,12 +13,12 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// transferLife is how long a presigned URL works.
-const transferLife = time.Hour
+// TransferLife is how long a presigned URL works.
+const TransferLife = time.Hour
 
 // RenewAfter is when a host should ask for new URLs. It leaves two thirds of
 // their life in which to reach any node.
-const RenewAfter = transferLife / 3
+const RenewAfter = TransferLife / 3
 
 // Layers is one repository's objects, over all its buckets. It is the only
 // part of a node that can delete, and it wants proof (I6).
@@ -46,7 +46,7 @@ func (l *Layers) PresignPut(layer catalog.Layer, sums [][32]byte) (puts []Transf
 		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
 	}
 	for n := range puts {
-		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], transferLife)
+		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], TransferLife)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +58,7 @@ func (l *Layers) PresignPut(layer catalog.Layer, sums [][32]byte) (puts []Transf
 func (l *Layers) PresignGet(layer catalog.Layer) (gets []Transfer, err error) {
 	gets = make([]Transfer, layer.Spec.Objects())
 	for n := range gets {
-		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), transferLife)
+		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), TransferLife)
 		if err != nil {
 			return nil, err
 		}

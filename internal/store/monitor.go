@@ -189,8 +189,24 @@ func (m *monitor) pollMarker(ctx context.Context) error {
 	}
 	m.unmarked.set(err)
 	if m.probed.IsZero() && m.unmarked.after(patience) != nil {
-		return cmp.Or(m.checkTraces(ctx), err)
+		return cmp.Or(m.recognise(ctx), err)
 	}
+	return err
+}
+
+// recognise checks all that can be checked of a bucket that has no marker.
+func (m *monitor) recognise(ctx context.Context) error {
+	if m.recognised.Load() {
+		return nil
+	}
+	err := m.checkTraces(ctx)
+	if err == nil && m.index == 0 {
+		err = m.layers.CheckGeneration(ctx)
+	}
+	if err == nil {
+		err = m.probe(ctx)
+	}
+	m.recognised.Store(err == nil)
 	return err
 }
 

@@ -119,19 +119,30 @@ func (n *testNode) wantWorking() {
 // wantShut checks that all is refused that needs the right bucket, and that no refusal decides anything.
 func (n *testNode) wantShut() {
 	n.t.Helper()
-	ctx, layer := n.t.Context(), layerOfSize(1)
-	errs := map[string]error{
-		"a record": n.advance(), "a claim": n.claimSerials(), "an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
-		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Revoke(ctx, "x", "y"),
-	}
-	_, errs["a verification"] = n.Verify(ctx, []catalog.Layer{layer})
-	_, errs["a look"] = n.Present(ctx, []catalog.Layer{layer})
-	_, _, errs["a listing"] = n.List(ctx, layer.ID, len(n.buckets)-1)
+	n.wantRefusals(map[string]error{"a record": n.advance(), "a claim": n.claimSerials()})
+	n.wantNoLayerTouched()
+}
+
+func (n *testNode) wantRefusals(errs map[string]error) {
+	n.t.Helper()
 	for what, err := range errs {
 		if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrExists) {
 			n.t.Errorf("%s: got %v, want a refusal that decides nothing", what, err)
 		}
 	}
+}
+
+func (n *testNode) wantNoLayerTouched() {
+	n.t.Helper()
+	ctx, layer := n.t.Context(), layerOfSize(1)
+	errs := map[string]error{
+		"an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
+		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Revoke(ctx, "x", "y"),
+	}
+	_, errs["a verification"] = n.Verify(ctx, []catalog.Layer{layer})
+	_, errs["a look"] = n.Present(ctx, []catalog.Layer{layer})
+	_, _, errs["a listing"] = n.List(ctx, layer.ID, len(n.buckets)-1)
+	n.wantRefusals(errs)
 	_, err := n.PresignGet(layer)
 	wantError(n.t, "a download URL", err, nil)
 }
@@ -269,7 +280,8 @@ func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 		running.wantProblems("bucket_marker_missing", "bucket_marker_missing")
 		wantError(t, "on the node that was running", running.advance(), nil)
 		started.wantProblems("bucket_marker_missing", "bucket_marker_missing")
-		started.wantShut()
+		started.wantNoLayerTouched()
+		wantError(t, "a record and a claim, which pins need after a cold start", errors.Join(started.advance(), started.claimSerials()), nil)
 		if _, err := Claim(t.Context(), []Bucket{first, second}, founders); err == nil || errors.Is(err, ErrForeign) {
 			t.Errorf("a node with an empty directory got %v, and should wait", err)
 		}

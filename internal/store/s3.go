@@ -214,7 +214,7 @@ var askForChecksum = map[string]string{"X-Amz-Checksum-Mode": "ENABLED"}
 
 // head is sent for every layer that is sealed, so it goes past the client, which would double its cost.
 func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
-	t, err := s.presign(http.MethodHead, key, nil, askForChecksum, transferLife)
+	t, err := s.presign(http.MethodHead, key, nil, askForChecksum, TransferLife)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,37 @@
+package collector
+
+import (
+	"context"
+	"time"
+)
+
+// recentPasses is how many passes over the recent layers fit in the rest between two
+// passes over the whole bucket.
+const recentPasses = 5
+
+// reconcileRecent is reconcile for the layers whose upload URLs may still work. An upload
+// that lands after its layer was deleted is nearly always among them, and a pass over the
+// whole of a big bucket takes far longer than the hour in which it should go (P4).
+type reconcileRecent struct {
+	*Collector
+	walk *walk
+}
+
+func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
+	rest := max(r.Config.ReconcileRest/recentPasses, slowRest)
+	if r.walk == nil {
+		view := r.Arbiter.Committed()
+		state := view.State()
+		// A young shard has few objects, and the pass over all of them is quick.
+		if state.Recent.From == 0 || state.Serving() != nil || !state.Recovery.Walked() {
+			return rest, view.Err()
+		}
+		r.walk = newWalk(r.Collector, state.Recent.From-1, state)
+	}
+	page, err := r.walk.next(ctx)
+	if err != nil || !page.last {
+		return pageRest, err
+	}
+	r.walk = nil
+	return rest, nil
+}
