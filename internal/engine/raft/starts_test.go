@@ -123,10 +123,9 @@ func TestTwoLostDisksBeginAnEra(t *testing.T) {
 	}
 }
 
-// B is let in with an empty disk while A has the write, and gets none of it before
-// A loses its disk too. C runs all along, and never had the write.
-func TestADiskLostBeforeTheLastWasRefilledBeginsAnEra(t *testing.T) {
-	t.Parallel()
+// loseTheSecondDisk lets B in with an empty disk while only A has the write. B gets none
+// of it before A is stopped and wiped too. C runs on, and never had the write.
+func loseTheSecondDisk(t *testing.T) (cl *testCluster, a *testNode) {
 	cl, a, b, c := oneSurvivor(t)
 	b.wipe()
 	cl.isolate(raftPath, a)
@@ -135,23 +134,22 @@ func TestADiskLostBeforeTheLastWasRefilledBeginsAnEra(t *testing.T) {
 	c.awaitState(cluster.Running)
 	a.stop()
 	a.wipe()
+	return cl, a
+}
+
+func TestADiskLostBeforeTheLastWasRefilledBeginsAnEra(t *testing.T) {
+	t.Parallel()
+	cl, a := loseTheSecondDisk(t)
 	cl.isolate("")
 	a.start()
 	cl.want(0, "k", "old")
 	cl.wantEra(true)
 }
 
-// The same, but A is kept at the gate, so B and C alone must see what has happened.
+// A's full disk keeps it at the gate, so B and C alone must see what has happened.
 func TestALostFloorIsNotForgottenBesideAnEmptyDisk(t *testing.T) {
 	t.Parallel()
-	cl, a, b, c := oneSurvivor(t)
-	b.wipe()
-	cl.isolate(raftPath, a)
-	cl.start(a, b, c)
-	b.awaitState(cluster.Running)
-	c.awaitState(cluster.Running)
-	a.stop()
-	a.wipe()
+	cl, a := loseTheSecondDisk(t)
 	a.free.Store(0)
 	a.start()
 	cl.want(0, "k", "old")
