@@ -30,13 +30,15 @@ replica that opens a log of a new era announces its list, which may be older tha
 
 ## Rules that were not obvious
 
-`model/gate_starts.go` has a variant and a shortest trace for each. The full rules hold in 767,598 states for three replicas with
-three restarts, and in 5.5 million for a change from four to three.
+`model/gate_starts.go` has a variant and a shortest trace for each. The full rules hold in 763,720 states for three replicas with
+three restarts, and in 5.6 million for a change from four to three.
 
 - **A replica below its floor is not running.** B returns empty, is let in, and A returns with an old disk before B has the write. A majority
   ran at every moment, and the write is gone.
 - **A log that began empty is no copy until it reaches its floor,** across restarts too. The floor is written to a file once, and is compared with the log.
   A marker that is removed on catching up would leave a moment in which a power cut looks like a lost disk.
+  It still counts while *another* log reaches that floor. The first version lacked this, and the torture run (seed 1) paused all four shards with nothing lost:
+  one disk was half refilled when a second was wiped, and the third had every write.
 - **A floor falls only by another pass through the gate.** It used to fall in place, and then two running replicas could elect a leader
   before the empty one had mustered.
 - **Half of an even list is too few.** The list may really be one shorter, with a write on just those two.

@@ -120,7 +120,7 @@ func (sh shape) muster(s gate, i int, emit step[gate]) {
 		n := s
 		p, ok := sh.askAll(&n, i, newList)
 		if ok && me.restart != 0 {
-			p.term = max(p.term, sh.startTerm(&n, newList))
+			p.term = max(p.term, sh.startTerm(&n, newList, p.floor))
 			sh.admit(&n, i, p)
 			emit("muster", 0, true, n, "")
 		} else if n.replicas[i].floor = p.floor; ok && p.floor < me.floor {

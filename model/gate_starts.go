@@ -64,7 +64,7 @@ func (sh shape) refillPartly(s gate, i int, emit step[gate]) {
 }
 
 // startTerm returns the lowest term that a muster by this list may give.
-func (sh shape) startTerm(s *gate, newList bool) uint8 {
+func (sh shape) startTerm(s *gate, newList bool, best uint8) uint8 {
 	if sh.loses == 0 {
 		return 0
 	}
@@ -72,7 +72,7 @@ func (sh shape) startTerm(s *gate, newList bool) uint8 {
 	for _, r := range s.replicas[:sh.replicas] {
 		last = max(last, s.position(r.log)/2)
 	}
-	usable := func(r replica) bool { return r.log != 0 && r.refill == 0 }
+	usable := func(r replica) bool { return r.log != 0 && r.refill == 0 || r.refill != 0 && r.refill <= best }
 	running := func(r replica) bool {
 		return r.restart == 0 && (s.position(r.log) >= r.floor || is("runsBelowFloor"))
 	}

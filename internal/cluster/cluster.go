@@ -115,9 +115,9 @@ type Replica struct {
 	Heard uint64
 	// BelowFloor says that its log has not reached the floor of its pass.
 	BelowFloor bool `json:",omitempty"`
-	// Refilling says that it started with an empty log, and has not caught up
-	// since. Unlike BelowFloor, this outlasts a restart.
-	Refilling bool `json:",omitempty"`
+	// Refill is its floor when it last started with a log that had been emptied and
+	// had not caught up since, or zero. Unlike BelowFloor, this outlasts a restart.
+	Refill Position `json:",omitzero"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while

@@ -16,9 +16,16 @@ func (v View) Cold(shard ids.Shard) bool {
 // LogsLost reports whether the voters that have a usable log are no majority, so
 // that a write may be on none of them. Half are too few, because the list may have
 // been one longer or shorter for that write. It is also true during a founding.
+//
+// A log that is being refilled counts only while a log that reaches its floor is
+// left, since that one has all that the lost disk had acknowledged.
 func (v View) LogsLost(shard ids.Shard) bool {
+	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	return !v.majority(shard, func(_ Node, r Replica) bool {
-		return r.State != Damaged && r.Log.Index > 0 && !r.Refilling
+		if r.Log.Before(r.Refill) {
+			return r.State != Damaged && !best.Log.Before(r.Refill)
+		}
+		return r.State != Damaged && r.Log.Index > 0
 	})
 }
 

@@ -11,7 +11,8 @@ func TestKindsOfStart(t *testing.T) {
 	waits := Replica{State: Waiting, Log: log}
 	empty := Replica{State: Waiting}
 	behind := Replica{State: Running, Log: log, BelowFloor: true}
-	refilling := Replica{State: Waiting, Log: log, Refilling: true}
+	refilling := Replica{State: Waiting, Log: log, Refill: Position{3, 11}}
+	covered := Replica{State: Waiting, Refill: log}
 	damaged := Replica{State: Damaged, Log: log}
 	for _, test := range []struct {
 		name       string
@@ -24,7 +25,8 @@ func TestKindsOfStart(t *testing.T) {
 		{"one restarts before the last has caught up", []Replica{runs, behind, waits}, true, false},
 		{"two have lost their disks", []Replica{runs, empty, empty}, true, true},
 		{"a log that is being refilled is no copy", []Replica{runs, refilling, empty}, true, true},
-		{"nor is a damaged one", []Replica{runs, damaged, empty}, true, true},
+		{"unless another log reaches its floor", []Replica{runs, covered, empty}, true, false},
+		{"a damaged log is no copy", []Replica{runs, damaged, empty}, true, true},
 		{"two of four may be two of three", []Replica{runs, runs, empty, empty}, true, true},
 		{"two of five", []Replica{runs, runs, runs, empty, empty}, false, false},
 	} {

@@ -193,7 +193,7 @@ func (l *Log) Status() cluster.Replica {
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: l.end, Commit: l.state.Commit,
 		Version: l.roll.members.Version, Promoting: l.roll.promoting(), Learner: l.roll.members.Learners[l.opts.ID] != "",
-		BelowFloor: l.end.Before(l.floor), Refilling: l.end.Before(l.refill),
+		BelowFloor: l.end.Before(l.floor), Refill: l.refill,
 	}
 }
 
@@ -233,7 +233,7 @@ func (l *Log) Admit(pass cluster.Pass) error {
 	l.mu.Unlock()
 	now := l.Status()
 	err := l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
-	if err != nil || now.Log.Index > 0 && !now.Refilling {
+	if err != nil || now.Log.Index > 0 && !now.Log.Before(now.Refill) {
 		return err
 	}
 	// The term comes first. A lower floor can end a refill, and only the term then
