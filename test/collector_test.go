@@ -127,7 +127,10 @@ func storeOutage(w *world) {
 	}
 	eventually(w, "the leaf is condemned", func() bool { return stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED })
 	w.waitForMarks()
-	w.expect(stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED && stateOf(1) != api.LayerState_LAYER_STATE_DELETED, "a step without the store")
+	for i := range garbage.layers { // a dead chain is condemned at once
+		eventually(w, "the whole chain is condemned", func() bool { return stateOf(i) != api.LayerState_LAYER_STATE_SEALED })
+		w.expect(stateOf(i) == api.LayerState_LAYER_STATE_CONDEMNED, "a step without the store")
+	}
 
 	w.restart(store)
 	for _, draft := range []*client.Draft{uploaded, pending} {

@@ -11,6 +11,47 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
+// A denying store lists many objects, and says that no layer's is as it was declared.
+type denying struct {
+	strewn
+}
+
+func (*denying) Present(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = false
+	}
+	return verdicts, nil
+}
+
+// The listing has the layer, so only a question about it finds the loss. The objects
+// of the lost commits are many, and settling must not wait for questions about them.
+func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	layers, _ := view.Layers(0, 1)
+	layers[0].Filler = false
+	bucket := &denying{}
+	for serial := range uint64(5000) {
+		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
+	}
+	c.Store = bucket
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
+		tx.EnterEra(1)
+		catalogtest.Own(tx)
+	}))
+	reconcileOnce(t, c, func() {})
+	look := &lookForLayers{Collector: c, unasked: layers, inPage: true}
+	for range 2 {
+		_, err := look.step(t.Context())
+		must(t, err)
+	}
+	state := view.State()
+	if bucket.asked != 0 || !state.Recovery.Walked() || state.Losses.Missing != 1 || state.Recovery.Layers != 0 {
+		t.Errorf("after %d questions about other objects, the state is %+v", bucket.asked, state)
+	}
+}
+
 // A strewn store has only objects that no row knows, and counts the questions about them.
 type strewn struct {
 	littered

@@ -34,6 +34,7 @@ func TestRestoredBackup(t *testing.T) {
 	}
 	backup := taken[len(taken)/2]
 	a.loseCatalog(backup)
+	a.acceptLoss()
 	a.mustRun("fsck")
 	holder = a.register("vm", "1")
 	a.mustRun("gc", "resume", "--restored", "--yes")
@@ -90,7 +91,7 @@ func (a *audit) loseCatalog(backup event) {
 
 // takeStock notes what there is, and reads all of it.
 func (a *audit) takeStock(holder string) {
-	for _, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": "files"}) {
+	for _, s := range list[snapshot](a, "ListSnapshots", "snapshots", fields{"namespace": "files", "withMissing": true}) {
 		a.note(event{Op: "listed", Snapshot: s.ID})
 		a.restore(nil, s.ID, s.Labels["sum"])
 	}

@@ -24,6 +24,8 @@ type forcing struct {
 	random *rand.Rand
 	// doomed has the objects that forced shards must not delete yet.
 	doomed map[string]bool
+	// unsettled has the shards that were forced since the last resume.
+	unsettled map[string]bool
 }
 
 // TestForcedStart loses two nodes of three for good, and seconds of every shard.
@@ -64,7 +66,7 @@ func TestForcedStartOfSomeShards(t *testing.T) {
 		lose := func(shards []string, meanwhile func()) {
 			nodes := f.shuffled()
 			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second, meanwhile), shards)
-			f.local(f.startAll(nil))
+			f.startNodes()
 			f.onlyOthersGrant(shards)
 		}
 		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
@@ -104,7 +106,10 @@ func TestForcedStartElsewhere(t *testing.T) {
 
 func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 	a := &audit{storms: 4*time.Minute + *duration}
-	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) { c.Collector.TokenWindow = *window }})
+	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
+		c.Collector.TokenWindow = *window
+		c.Testing.RecordEvery = 4 * time.Second // see onlyOthersGrant
+	}})
 	a.forcing(t, func(f *forcing) {
 		time.Sleep(8 * time.Second)
 		operate(f)
@@ -112,7 +117,7 @@ func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 }
 
 func (a *audit) newForcing() *forcing {
-	f := &forcing{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5)), doomed: map[string]bool{}}
+	f := &forcing{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5)), doomed: map[string]bool{}, unsettled: map[string]bool{}}
 	f.forgetful = true
 	return f
 }
@@ -140,6 +145,7 @@ func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
 // finish drops everything that is listed. Then nothing may be left, or paused.
 func (f *forcing) finish(t *testing.T, work ...string) {
 	f.flush()
+	f.acceptLateUploads()
 	each(list[named](f.audit, "ListNames", "names", fields{}), func(n named) { f.point(n.Name, "") })
 	f.settle("every hold has a holder that is listed", func() (unlisted string) {
 		listed := map[string]bool{} // a forgotten holder may be listed under another ID
@@ -258,6 +264,9 @@ func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []str
 
 func (f *forcing) noteLoss(cut time.Duration, shards []string, of int) {
 	e := event{Op: "loss", Start: cut, List: shards}
+	for _, shard := range shards {
+		f.unsettled[shard] = true
+	}
 	if len(shards) == of {
 		e.Got = everyShard
 	}
@@ -281,9 +290,28 @@ func (f *forcing) probe(shard, holder string) (reason string) {
 	return reason
 }
 
-// onlyOthersGrant is for shards that cannot settle.
+// startNodes does not wait for them. A node is not ready while it leads a shard that must take over.
+func (f *forcing) startNodes() {
+	for _, p := range f.cluster.Nodes() {
+		f.local(p.Start())
+	}
+}
+
+// onlyOthersGrant keeps shards from settling. All have started cold, so they must first see
+// the bucket. That takes less than the three periods for which a forced shard then waits.
 func (f *forcing) onlyOthersGrant(forced []string) {
 	holder := f.holders[len(f.holders)-1] // it is never fenced
+	f.cluster.Stores()[0].Thaw()
+	for _, shard := range []string{"0", "1", "2"} {
+		f.await("a shard finds its record, or takes over", func() bool {
+			if !f.unsettled[shard] {
+				return f.probe(shard, holder) != noAnswer
+			}
+			f.takeOverAll()
+			return f.try(f.https, time.Second, pick(f.nodes), "AdminService/ResumeCollector", fields{"shard": shard}, nil) != noAnswer
+		})
+	}
+	f.cluster.Stores()[0].Freeze()
 	for _, shard := range []string{"0", "1", "2"} {
 		f.must("AdminService/GetCollector", fields{"shard": shard}, nil)
 		if slices.Contains(forced, shard) {
@@ -293,7 +321,7 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 			f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
 			f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
 			f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
-		} else {
+		} else if !f.unsettled[shard] {
 			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
 		}
 	}
@@ -302,6 +330,7 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 // crash lets the shards settle, and kills nodes as they do.
 func (f *forcing) crash(nodes []*local.Process) {
 	f.cluster.Stores()[0].Thaw()
+	defer f.keepTakingOver()()
 	for range 3 {
 		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
 		some := nodes[f.random.IntN(len(nodes)):][:1]
@@ -311,6 +340,7 @@ func (f *forcing) crash(nodes []*local.Process) {
 
 // storm harms nodes and the store in every way, and the forced shards must stay paused.
 func (f *forcing) storm(nodes []*local.Process, forced []string) {
+	defer f.keepTakingOver()()
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
@@ -335,11 +365,15 @@ func (s status) forced() (shards []string, allAnswer bool) {
 
 // recover takes steps 3 and 4 of "A majority is lost", once each.
 func (f *forcing) recover() {
-	losses := f.soFar().of("loss")
-	for _, shard := range losses[len(losses)-1].List {
-		f.await("a forced shard settles by itself", func() bool { return f.probe(shard, f.holders[len(f.holders)-1]) != noAnswer })
+	for shard := range f.unsettled {
+		f.await("a forced shard settles by itself, once it owns the bucket", func() bool {
+			f.takeOverAll()
+			return f.probe(shard, f.holders[len(f.holders)-1]) != noAnswer
+		})
 	}
+	clear(f.unsettled)
 	e := f.begin(event{Op: "settled"})
+	f.acceptLoss()
 	f.fsck()
 	f.end(e)
 	f.takeStock()
@@ -373,15 +407,12 @@ func (f *forcing) operate(command []string, methods ...string) {
 	for _, method := range methods {
 		for shard := range f.status().Shards {
 			var reply struct{ Problems []string }
-			req, reason := fields{"shard": shard}, noAnswer
+			req := fields{"shard": shard}
 			if method == "Settle" {
 				clear(req)
 			}
-			f.until(func() bool {
-				reason = f.try(f.https, time.Minute, pick(f.nodes), "AdminService/"+method, req, &reply)
-				return reason != noAnswer
-			})
-			f.expect("forced", method, reason+strings.Join(reply.Problems, "; "), "")
+			f.operateOn(method, req, &reply)
+			f.expect("forced", method, strings.Join(reply.Problems, "; "), "")
 		}
 	}
 }
@@ -418,7 +449,7 @@ func (f *forcing) takeStock() {
 	for _, e := range grants(f.soFar(), "hold") {
 		pins[e.Hold] = e
 	}
-	for _, s := range list[snapshot](f.audit, "ListSnapshots", "snapshots", fields{"namespace": churned}) {
+	for _, s := range list[snapshot](f.audit, "ListSnapshots", "snapshots", fields{"namespace": churned, "withMissing": true}) {
 		stock.List = append(stock.List, s.ID)
 		f.end(event{Op: "stocked", Start: stock.Start, Snapshot: s.ID, Got: s.Head})
 	}

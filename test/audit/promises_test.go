@@ -105,12 +105,19 @@ func retriesAgree(r record) record {
 	})
 }
 
-// leavesGoFirst finds a layer that was read, or not yet deleted, after an
-// ancestor was condemned. A PUT that got no answer may bring an object back.
+// leavesGoFirst finds a layer that was read, or not yet deleted, after an ancestor's
+// bytes had gone, and one that was not yet condemned after an ancestor was. A dead
+// chain is condemned at once. A PUT that got no answer may bring an object back.
 func leavesGoFirst(r record) record {
 	l, late := newLedger(r), r.of("put again").firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
+	deletions := newLedger(r.where(func(e event) bool { return e.Got != condemned && e.Err != "layer_condemned" }))
 	return grants(r, "fetch", "state").where(func(e event) bool {
-		return e.Got != deleted && late.at(e.Layer) == never && l.broken(l.parent[e.Layer]) < e.Start
+		parent := l.parent[e.Layer]
+		if e.Got == deleted || late.at(e.Layer) != never {
+			return false
+		}
+		usable := e.Op == "state" && e.Got != condemned
+		return deletions.broken(parent) < e.Start || usable && l.broken(parent) < e.Start
 	})
 }
 

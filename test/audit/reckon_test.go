@@ -110,6 +110,7 @@ type status struct {
 		Collector     struct {
 			Paused                                 string
 			Layers, Bytes, Snapshots, Holds, Links int `json:",string"`
+			Losses                                 findings
 		}
 	}
 }

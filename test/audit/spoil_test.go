@@ -65,7 +65,8 @@ var lies = map[string]map[string]record{
 	},
 	"P4 leaves first": {
 		"the root goes first":   inTurn(aChild, aLoss, event{Op: "fetch", Layer: "child"}),
-		"it is condemned early": inTurn(aChild, event{Op: "state", Layer: "root", Got: condemned}, event{Op: "state", Layer: "child", Got: condemned}),
+		"it is condemned early": inTurn(aChild, event{Op: "state", Layer: "root", Got: condemned}, event{Op: "state", Layer: "child", Got: sealed}),
+		"it is deleted early":   inTurn(aChild, event{Op: "state", Layer: "root", Got: deleted}, event{Op: "state", Layer: "child", Got: condemned}),
 	},
 	"P4 no leak": {"an object stays": inTurn(event{Op: "leak", Got: differ(nil, map[string]int{"key1": 1})})},
 	"P5 unpaused": {

@@ -15,6 +15,13 @@ import (
 // staged starts a cluster that has three templates, and nothing under way.
 func staged(t *testing.T, o local.Options) (*forcing, *job) {
 	a := &audit{}
+	also := o.Configure
+	o.Configure = func(i int, c *config.Node) {
+		c.Testing.RecordEvery = time.Second // a forced shard waits for three periods
+		if also != nil {
+			also(i, c)
+		}
+	}
 	a.start(t, o)
 	f := a.newForcing()
 	return f, &job{churn: f.churn, holder: f.holders[0]}
@@ -31,7 +38,7 @@ func (f *forcing) lose(shard string, work func()) {
 	nodes[2].Kill()
 	f.force(nodes[0], cut, []string{shard})
 	f.cluster.Stores()[0].Thaw()
-	f.local(f.startAll(nil))
+	f.startNodes()
 }
 
 // forkUntil makes children until one is on a shard that will do, and deletes the others.
@@ -137,7 +144,9 @@ func TestForcedStartAndNewShards(t *testing.T) {
 	grow(5)
 	j.holder = f.register("newcomer", "1")
 	s := j.forkUntil(nil, on("l4"))
-	f.await("the forgotten holder pins", func() (ok bool) { _, ok = forgotten.pin(s.id, s.head); return ok })
+	if s.head != nil { // or else the patience has run out, and the record says where
+		f.await("the forgotten holder pins", func() (ok bool) { _, ok = forgotten.pin(s.id, s.head); return ok })
+	}
 	f.finish(t)
 }
 
