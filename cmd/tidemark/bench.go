@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/bench"
 	"github.com/tidemark/tidemark/internal/bench/worker"
+	"github.com/tidemark/tidemark/internal/local/storetap"
 )
 
 // benchFlags are the flags of bench and of its subcommands.
@@ -19,6 +20,7 @@ type benchFlags struct {
 	part, startAt string
 	json          bool
 	out, series   string
+	tap           storetap.Tap
 }
 
 func init() {
@@ -90,6 +92,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.Local.Nodes, "nodes", 0, "how many nodes to start (default 3)")
 	flags.IntVar(&f.Local.Shards, "shards", 0, "how many shards (default 4)")
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
+	flags.Float64Var(&f.tap.LostDeletes, "lost-deletes", 0, "the share of DELETE replies that a proxy before our own stores loses in silence")
 	flags.StringVar(&f.Local.Engine, "engine", "", engineUsage)
 	flags.IntVar(&f.CacheMiB, "cache-mib", 0, "each node's cache_mib (default that of a node)")
 
@@ -141,6 +144,10 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 func (f *benchFlags) run(cmd *cobra.Command, duration time.Duration) error {
 	if err := f.complete(cmd, duration); err != nil {
 		return err
+	}
+	if f.tap.LostDeletes > 0 {
+		f.Local.Front = f.tap.Front
+		defer f.tap.Close()
 	}
 	record, err := bench.Run(cmd.Context(), f.Options)
 	if err != nil {

@@ -1,12 +1,14 @@
 // Package storetap stands before the stores of a local cluster, to count, delay
-// or spoil what hosts download.
+// or spoil what hosts download, and to lose the replies to deletions.
 package storetap
 
 import (
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -18,6 +20,8 @@ type Tap struct {
 	// Download, if it is set before the cluster starts, serves each GET of a
 	// presigned URL, and may pass it on to the store.
 	Download func(w http.ResponseWriter, r *http.Request, store http.Handler)
+	// LostDeletes is the share of deletions that the store carries out and never answers.
+	LostDeletes float64
 
 	downloaded atomic.Int64
 	servers    []*http.Server
@@ -42,9 +46,13 @@ func (t *Tap) Front(name, listen string) (string, error) {
 		return nil
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if t.Download != nil && isDownload(r) {
+		switch {
+		case t.Download != nil && isDownload(r):
 			t.Download(w, r, store)
-		} else {
+		case r.Method == http.MethodPost && r.URL.Query().Has("delete") && rand.Float64() < t.LostDeletes:
+			store.ServeHTTP(httptest.NewRecorder(), r)
+			<-r.Context().Done()
+		default:
 			store.ServeHTTP(w, r)
 		}
 	})}
