@@ -107,19 +107,21 @@ simulate: ## Simulate a million schedules, and a quarter as many each of link ra
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
 	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts' -schedules $$(($(SCHEDULES) / 4))
 
-# Ten shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
+# Twelve shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=
-TORTURE_2 := --spares 2
+TORTURE_2 := --spares 2 --system-clock
 TORTURE_3 := --nodes 5 --replicas 5
 TORTURE_4 := --replicas 5 --spares 3
 TORTURE_5 := --nodes 4 --token-window 2m
 TORTURE_6 := --full-mark-only --token-window 10s
 TORTURE_7 := --shards 2 --more-shards 4 --stores 3 --spares 1
-TORTURE_8 := --engine postgres --spares 1 --more-shards 2
+TORTURE_8 := --engine postgres --spares 1 --more-shards 2 --system-clock
 TORTURE_9 := --spares 2 --rebuild-kib 64 --patience 5m
-TORTURE_10 := --secure --spares 1
+TORTURE_10 := --secure --spares 1 --system-clock
+TORTURE_11 := --lose-majority --stores 2
+TORTURE_12 := --lose-majority --nodes 5 --replicas 5
 
-torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10) ## Break clusters under load for over an hour, and check every promise
+torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10 11 12) ## Break clusters under load for over two hours, and check every promise
 
 torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
@@ -130,7 +132,7 @@ audit: ## Break clusters under users of every kind for half an hour, and check t
 	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
-	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future' ./internal/torture
+	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./internal/torture ./internal/torture/systemclock
 
 renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
 	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./internal/torture ./test

@@ -31,7 +31,8 @@ With --cluster it makes no faults: you do, and you end them within --duration.
 The audit DELETES ALL SNAPSHOTS in the namespaces default, red, green and blue,
 so torture refuses a cluster that has any layer, or that any host has used.
 
-The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
+The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + `.
+The fault clone needs root, and is left out without it.`,
 		Example: `  tidemark torture --seed 1 --duration 10m
   tidemark torture --seed 2 --nodes 5 --replicas 5 --spares 1
   tidemark torture --seed 1 --faults kill,old-disk
@@ -73,6 +74,8 @@ The kinds of fault: ` + strings.Join(faults.Kinds(), ", ") + ".",
 	flags.DurationVar(&o.TokenWindow, "token-window", o.TokenWindow, "the nodes' token window; with --cluster it is checked only if stated")
 	flags.BoolVar(&o.FullMarkOnly, "full-mark-only", false, "turn the incremental mark off")
 	flags.IntVar(&o.RebuildKiB, "rebuild-kib", 0, "keep logs short, and send rebuilds at this many KiB a second from each node")
+	flags.BoolVar(&o.SystemClock, "system-clock", false, "also move the nodes' system clocks; it builds them anew, so it needs Go and Tidemark's source")
+	flags.BoolVar(&o.LoseMajority, "lose-majority", false, "lose a majority's disks once, and follow the runbook; an even seed forces the start")
 	flags.BoolVar(&o.Secure, "secure", false, "use TLS and credentials")
 	flags.StringVar(&given, "cluster", "", "use the cluster in this cluster.json, and make no faults")
 	flags.StringVar(&judge, "judge", "", "only check the record in this run's directory again")

@@ -141,11 +141,12 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	if err != nil {
 		return nil, err
 	}
-	// Another round may get between this one's read and its write.
+	// Another round may get between this one's read and its write. Every node that
+	// stops makes this call, so that round has often written a final record itself.
 	const attempts = 3
 	for range attempts {
 		err = o.round(ctx)
-		if err == nil || errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+		if err == nil || o.wroteFinal.Load() || errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
 			return reply, nil
 		}
 	}

@@ -67,6 +67,7 @@ type Owner struct {
 	asked, claims chore.Bell
 	hasBlock      bool        // it belongs to the chore that claims
 	confirmed     atomic.Bool // the records were this history's after the wait
+	wroteFinal    atomic.Bool // a final record of this epoch is in every bucket
 
 	mu        sync.Mutex
 	covered   catalog.Covered
@@ -194,6 +195,9 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	}
 	if err := o.Store.WriteRecords(ctx, o.Shard, read, []byte(write.String())); err != nil {
 		return catalog.Covered{}, err
+	}
+	if write.Final {
+		o.wroteFinal.Store(true)
 	}
 	defer o.claims.Ring() // and at founding, for the write
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return tx.RecordWritten(write), nil })

@@ -113,6 +113,9 @@ func writeViolations(text *bytes.Buffer, record string, violations []checker.Vio
 func writeCounts(text *bytes.Buffer, v checker.Verdict) {
 	fmt.Fprintf(text, "\nWHAT HAPPENED\n%d layers: %d on another shard than their parent, %d uploaded after their deletion\n", v.Layers, v.Linked, v.Strays)
 	fmt.Fprintf(text, "the latest retry that got its outcome came after %v\n", v.LatestRetry.Round(time.Second))
+	if v.Results[history.Loss] != nil {
+		fmt.Fprintf(text, "%d snapshots and holds had to survive the loss, and %d more layers had to stay until the resume\n", v.Kept, v.Forgettable)
+	}
 	for _, op := range slices.Sorted(maps.Keys(v.Results)) {
 		if op == history.Begin || op == history.End || op == history.Decoy || op == history.Bucket || op == history.Fault {
 			continue
@@ -139,6 +142,12 @@ func (o Options) command() string {
 	}
 	if o.FullMarkOnly {
 		line += " --full-mark-only"
+	}
+	if o.SystemClock {
+		line += " --system-clock"
+	}
+	if o.LoseMajority {
+		line += " --lose-majority"
 	}
 	if o.Secure {
 		line += " --secure"

@@ -5,6 +5,8 @@
 //	workload  hosts and users             proxy    the network and the store's front
 //	faults    what breaks, and when       history  the record
 //	checker   the judge, which imports nothing but history
+//
+// Package systemclock builds nodes whose system clock a fault can move.
 package torture
 
 import (
@@ -30,6 +32,7 @@ import (
 	"github.com/tidemark/tidemark/internal/torture/faults"
 	"github.com/tidemark/tidemark/internal/torture/history"
 	"github.com/tidemark/tidemark/internal/torture/proxy"
+	"github.com/tidemark/tidemark/internal/torture/systemclock"
 	"github.com/tidemark/tidemark/internal/torture/workload"
 )
 
@@ -63,6 +66,8 @@ type Options struct {
 	FullMarkOnly, Secure  bool
 	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
 	RebuildKiB int
+	// LoseMajority has the run lose a majority's disks once, and follow the runbook.
+	LoseMajority bool
 
 	storms bool // the script is the injector's
 }
@@ -89,6 +94,8 @@ type run struct {
 	network  *proxy.Network
 	cluster  *local.Cluster
 	injector *faults.Injector
+	// crashUsers ends the workload's calls at once.
+	crashUsers context.CancelFunc
 }
 
 // A script is what happens to the cluster while the workload runs. It reports
@@ -99,6 +106,12 @@ type script func(context.Context, *run) (bool, error)
 // the test could not be carried out; broken promises are in the verdict.
 func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 	o.storms = o.Given == nil
+	if err := o.checkLoseMajority(); err != nil {
+		return checker.Verdict{}, err
+	}
+	if o.LoseMajority {
+		return play(ctx, o, loseMajority)
+	}
 	return play(ctx, o, func(ctx context.Context, r *run) (bool, error) {
 		if r.storms {
 			return r.injector.Run(ctx, r.Duration)
@@ -153,6 +166,12 @@ func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err erro
 }
 
 func (r *run) start(ctx context.Context) (err error) {
+	if r.SystemClock && r.Given == nil {
+		r.Binary, err = systemclock.Build(ctx, filepath.Join(r.Dir, clusterName, "program"))
+		if err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	file := r.Given
@@ -165,7 +184,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		}
 		file = new(r.cluster.File())
 	}
-	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(), Credential: r.admin,
+	users := workload.Options{Seed: r.Seed, Nodes: file.URLs(), Credential: r.admin, MovingClocks: r.SystemClock,
 		Setting: history.Setting{TokenWindow: r.TokenWindow, StoreWatched: r.Given == nil, Storms: r.storms, Command: r.command()}}
 	for _, s := range file.Stores() {
 		users.Stores = append(users.Stores, s.Store)
@@ -183,6 +202,7 @@ func (r *run) configure(_ int, c *config.Node) {
 	c.Replicas, c.ReplaceAfter, c.CacheMiB = r.Replicas, 10*time.Second, 64
 	c.Collector.TokenWindow, c.Collector.MarkRest, c.Collector.ReconcileRest = r.TokenWindow, 2*time.Second, 5*time.Second
 	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly, RebuildKiB: r.RebuildKiB}
+	c.Testing.RecordEvery = faults.RecordEvery
 }
 
 func (r *run) front(name, address string) (string, error) {
@@ -213,7 +233,7 @@ func (r *run) torment(ctx context.Context, s script) error {
 	if r.injector != nil {
 		supervisor.Go(func() { r.injector.Supervise(ctx) })
 	}
-	r.users.Start(ctx, r.Rate)
+	r.startUsers(ctx)
 	recovering, err := s(ctx, r)
 	if err != nil || !recovering {
 		cancel()
@@ -231,6 +251,11 @@ func (r *run) torment(ctx context.Context, s script) error {
 		return nil
 	}
 	return err
+}
+
+func (r *run) startUsers(ctx context.Context) {
+	ctx, r.crashUsers = context.WithCancel(ctx)
+	r.users.Start(ctx, r.Rate)
 }
 
 // within does something that a healed cluster must let finish.

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/torture/checker"
+	"github.com/tidemark/tidemark/internal/torture/faults"
 	"github.com/tidemark/tidemark/internal/torture/history"
 	"github.com/tidemark/tidemark/internal/torture/proxy"
 	"github.com/tidemark/tidemark/internal/torture/workload"
@@ -105,6 +106,36 @@ func TestShortTortureOnPostgres(t *testing.T) {
 	requireClean(t, o, v, err)
 	if !slices.ContainsFunc(v.Faults, func(f history.Event) bool { return strings.HasPrefix(f.Name, "postgres-") }) {
 		t.Errorf("none of the %d faults befell PostgreSQL", len(v.Faults))
+	}
+}
+
+// The copy reads stale records, so it grants and condemns, and only its writes can stop it.
+func TestACopyRunsBesideTheOriginal(t *testing.T) {
+	if err := faults.CanClone(); err != nil {
+		t.Skip(err)
+	}
+	o := small(t)
+	o.Duration = 3 * time.Second
+	o.Kinds = []string{"clone"}
+	v, err := Run(t.Context(), o)
+	requireClean(t, o, v, err)
+	story := v.Faults[0].Detail
+	t.Log(story)
+	if !strings.Contains(story, "stale records: true") || strings.Contains(story, "ended 0 ") {
+		t.Error("the copy had no reason to delete")
+	}
+}
+
+func TestLossOfAMajority(t *testing.T) {
+	o := small(t)
+	o.LoseMajority = true
+	o.Seed = 2
+	o.Duration = 0
+	o.Rate = 10
+	v, err := Run(t.Context(), o)
+	requireClean(t, o, v, err)
+	if v.Kept == 0 || v.Forgettable == 0 {
+		t.Errorf("%d snapshots and holds had to survive, and %d layers could be forgotten", v.Kept, v.Forgettable)
 	}
 }
 

@@ -15,6 +15,10 @@ func (c *checker) addAudit(e *history.Event) {
 		if e.Result == history.Failed {
 			c.fail(Recovers, "at %s: %s", e.End, e.Detail)
 		}
+	case history.Unattended:
+		if e.Result == history.Failed {
+			c.fail(NoOperator, "at %s: %s", e.End, e.Detail)
+		}
 	case history.Inspection:
 		for _, problem := range e.Problems {
 			c.fail(Consistent, "at %s: %s", e.End, problem)

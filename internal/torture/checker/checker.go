@@ -37,6 +37,10 @@ const (
 	UniqueIDs    Rule = "P6 unique IDs"
 	Recovers     Rule = "P6 recovers"
 	Consistent   Rule = "P6 consistent"
+	NoOperator   Rule = "P6 needs no operator"
+	CopyDeletes  Rule = "P1 a copy deletes nothing"
+	SurvivesLoss Rule = "P1 survives a forced start"
+	UntilResume  Rule = "P2 stays until the resume"
 )
 
 // A Violation is a broken promise.
@@ -62,6 +66,9 @@ type Verdict struct {
 	// Layers counts those made, Linked those on another shard than their
 	// parent, and Strays those uploaded after the store had deleted them.
 	Layers, Linked, Strays int
+	// Kept counts the snapshots and holds that had to survive the loss of a majority,
+	// and Forgettable the other layers that had to stay until the resume.
+	Kept, Forgettable int
 	// LatestRetry is the longest time from a token's first use to a retry that got its outcome.
 	LatestRetry time.Duration
 }
@@ -81,6 +88,7 @@ type checker struct {
 	made    []*layer
 	decoys  map[string]bool
 	settled []history.Event
+	past    past
 }
 
 // Check judges the record in a file.
@@ -101,15 +109,20 @@ func Check(path string) (Verdict, error) {
 }
 
 func newChecker() *checker {
-	return &checker{
-		Verdict:  Verdict{Results: map[history.Op]map[string]int{}},
-		requests: map[string]*request{},
-		things:   map[string]*thing{},
-		current:  map[list]map[string]*thing{},
-		boots:    map[[2]string]string{},
-		layers:   map[string]*layer{},
-		decoys:   map[string]bool{},
-	}
+	c := &checker{Verdict: Verdict{Results: map[history.Op]map[string]int{}}, decoys: map[string]bool{}}
+	c.forget()
+	return c
+}
+
+// forget begins a part of the record that is judged by itself.
+func (c *checker) forget() {
+	c.requests = map[string]*request{}
+	c.things = map[string]*thing{}
+	c.current = map[list]map[string]*thing{}
+	c.boots = map[[2]string]string{}
+	c.layers = map[string]*layer{}
+	c.made = nil
+	c.settled = nil
 }
 
 func (c *checker) add(e *history.Event) {
@@ -149,6 +162,16 @@ func (c *checker) add(e *history.Event) {
 		c.addRead(e)
 	case history.Delete:
 		c.addDelete(e)
+	case history.Denial:
+		c.addDenial(e)
+	case history.Loss:
+		c.addLoss(e)
+	case history.Survey:
+		c.addSurvey(e)
+	case history.Resume:
+		c.past.untilResume = nil
+	case history.Discard:
+		c.past = past{used: c.past.used}
 	default:
 		c.addAudit(e)
 	}

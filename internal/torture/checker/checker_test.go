@@ -100,6 +100,25 @@ func goodStory() story {
 	return s
 }
 
+// lose ends the story with the loss of a majority, from logs that have all before a
+// second. The snapshot and the hold are live then, and are swept after a discard.
+func (s story) lose(logsEnd float64) {
+	for _, name := range []string{"delete", "holds", "read", "release", "fence"} {
+		delete(s, name)
+	}
+	s.at(logsEnd, "loss", h.Event{Op: h.Loss})
+	s["loss"].End = 25 * time.Second
+	s.at(30, "survey", h.Event{Op: h.Survey, Things: []h.Thing{snapshot, hold}, Keys: []string{key("root"), key("leaf")}})
+	s.at(35, "resume", h.Event{Op: h.Resume})
+	s.at(45, "discard", h.Event{Op: h.Discard})
+}
+
+// refuseSeal has the uploaded chain called not sealed, and the store deny its root at a second.
+func (s story) refuseSeal(denial float64) {
+	s.at(9, "seal", h.Event{Op: h.Seal, Layer: "leaf", Result: layerNotSealed})
+	s.at(denial, "denial", h.Event{Op: h.Denial, Keys: []string{key("root")}})
+}
+
 func (s story) judge(t *testing.T) []Violation {
 	path := filepath.Join(t.TempDir(), "history")
 	record, err := h.Create(path)
@@ -134,6 +153,13 @@ var allowed = map[string]func(story){
 	"a fence in place of the release":      func(s story) { delete(s, "release"); s.move("fence", 40) },
 	"a zombie that finds its layer gone":   func(s story) { s.again("read", 55).Result = h.Missing },
 	"a DELETE that is repeated much later": func(s story) { s.again("sweep leaf", 75) },
+	"a seal that fails on a false 404":     func(s story) { s.refuseSeal(9.1) },
+	"a loss that keeps everything":         func(s story) { s.lose(22) },
+	"a forgotten snapshot that goes after the resume": func(s story) {
+		s.lose(3)
+		s["survey"].Things = nil
+		s.move("discard", 60)
+	},
 	"a deletion that takes effect long after its only attempt gave up": func(s story) {
 		s["delete"].Result = h.Unavailable
 		s.again("get", 33)
@@ -248,6 +274,7 @@ var forbidden = map[Rule]map[string]func(story){
 	},
 	RightAnswer: {
 		"an uploaded chain cannot be sealed": func(s story) { s.at(9, "seal", h.Event{Op: h.Seal, Layer: "leaf", Result: layerNotSealed}) },
+		"a false 404 is remembered":          func(s story) { s.refuseSeal(8.7) },
 		"a short chain is too deep":          func(s story) { refuse(s.again("add", 5), chainTooDeep).Token = token(8) },
 		"a release is refused":               func(s story) { s["release"].Result = notFound },
 		"a snapshot comes from nowhere":      func(s story) { s["list"].Things = append(s["list"].Things, h.Thing{ID: "ghost", Owner: "red"}) },
@@ -259,12 +286,29 @@ var forbidden = map[Rule]map[string]func(story){
 			e := s.again("add", 5)
 			e.Token, e.Things[0].Token, e.Things[0].ID = token(8), token(8), "second"
 		},
-		"a hold's ID is issued twice": func(s story) { s.pinAt(25).Things[0].ID = "hold" },
-		"two boots get one holder":    func(s story) { s.again("register", 3).Boot = "2" },
+		"a hold's ID is issued twice":                func(s story) { s.pinAt(25).Things[0].ID = "hold" },
+		"a holder's ID is issued again after a loss": func(s story) { s.lose(1); s.again("register", 32).Name = "later" },
+		"a layer's ID is issued again after a loss":  func(s story) { s.lose(3); s.again("add", 32).Things[0].ID = "second" },
+		"two boots get one holder":                   func(s story) { s.again("register", 3).Boot = "2" },
 	},
 	Recovers: {
 		"a node exits":            func(s story) { s.at(25, "exit", h.Event{Op: h.Exit, Result: h.Failed}) },
 		"the cluster stays stuck": func(s story) { s.at(25, "wait", h.Event{Op: h.Recovery, Result: h.Failed}) },
+	},
+	NoOperator: {
+		"a shard stays paused": func(s story) { s.at(25, "wait", h.Event{Op: h.Unattended, Result: h.Failed}) },
+	},
+	CopyDeletes: {
+		"a copy sweeps, even garbage": func(s story) { s["sweep leaf"].Node = h.Copy },
+	},
+	SurvivesLoss: {
+		"a hold in the logs is lost":    func(s story) { s.lose(22); s["survey"].Things = []h.Thing{snapshot} },
+		"its root is not in the bucket": func(s story) { s.lose(22); s["survey"].Keys = []string{key("leaf")} },
+		"it is swept after the resume":  func(s story) { s.lose(22); s.move("discard", 60) },
+	},
+	UntilResume: {
+		"a forgotten snapshot is swept": func(s story) { s.lose(3); s.move("sweep leaf", 33) },
+		"its root is not in the bucket": func(s story) { s.lose(3); s["survey"].Keys = []string{key("leaf")} },
 	},
 	Consistent: {
 		"Check finds a problem": func(s story) { s.at(85, "check", h.Event{Op: h.Inspection, Problems: []string{"a link is left"}}) },

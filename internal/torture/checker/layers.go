@@ -23,8 +23,10 @@ type layer struct {
 	needed need
 	// lost is the first sign that it was condemned or deleted.
 	lost span
-	// unsealable is the last refusal to seal it.
-	unsealable span
+	// unsealable has the refusals to seal it, and denied the times at which the
+	// store told a node that it does not exist.
+	unsealable []span
+	denied     []time.Duration
 
 	// The first times at which an upload was sent, one was acknowledged, a
 	// DELETE was sent, one was confirmed, and a reply called the layer deleted.
@@ -76,10 +78,23 @@ func (l *layer) sawGone(when span) {
 	}
 }
 
-func (l *layer) sawUnsealable(when span) {
-	if when.start > l.unsealable.start {
-		l.unsealable = when
+func (l *layer) sawUnsealable(when span) { l.unsealable = append(l.unsealable, when) }
+
+func (c *checker) addDenial(e *history.Event) {
+	if c.isLayerKey(e.Keys[0]) {
+		l := c.layer(history.LayerOf(e.Keys[0]))
+		l.denied = append(l.denied, e.Start)
 	}
+}
+
+// deniedDuring reports whether the store denied a layer of the chain during a call.
+func (l *layer) deniedDuring(call span) bool {
+	for ; l != nil; l = l.parent {
+		if slices.ContainsFunc(l.denied, func(t time.Duration) bool { return call.start <= t && t <= call.end }) {
+			return true
+		}
+	}
+	return false
 }
 
 // makeLayers takes the first reply to an AddLayers, and returns its last layer.
@@ -95,6 +110,7 @@ func (c *checker) makeLayers(e *history.Event) string {
 			c.fail(UniqueIDs, "layer %s was issued again, to %s", id(got.ID), id(e.Token))
 			return ""
 		}
+		c.checkUnused(got.ID, e)
 		if !c.isLayerKey(got.Key) || path.Base(got.Key) != got.ID {
 			c.fail(UniqueIDs, "layer %s has the key %q, which does not come from its ID", id(got.ID), got.Key)
 		}
@@ -210,6 +226,10 @@ func (c *checker) addDelete(e *history.Event) {
 			continue
 		}
 		l := c.layer(history.LayerOf(key))
+		if e.Node == history.Copy {
+			c.fail(CopyDeletes, "a copy of the cluster sent the DELETE of %s at %s", id(l.ID), e.Start)
+		}
+		c.checkPastLayer(l.ID, "its DELETE was sent", e)
 		l.deleteSent = min(l.deleteSent, e.Start)
 		l.sawGone(span{e.Start, e.Start, e.Op, "sent to the store"})
 	}
@@ -242,7 +262,7 @@ func (c *checker) finishLayers() {
 		}
 		c.finishLayer(l)
 	}
-	c.Layers = len(c.made)
+	c.Layers += len(c.made)
 }
 
 func (c *checker) finishLayer(l *layer) {
@@ -254,8 +274,10 @@ func (c *checker) finishLayer(l *layer) {
 	}
 	l.life.allow(middle, l.chainPutSent)
 	c.linearize(layerKind, l.ID, &l.life)
-	if u := l.unsealable; l.chainPut < u.start && u.end < l.needed.until {
-		c.fail(RightAnswer, "%s at %s called %s not sealed, but its chain was uploaded by %s", u.op, u.start, id(l.ID), l.chainPut)
+	for _, u := range l.unsealable {
+		if l.chainPut < u.start && u.end < l.needed.until && !l.deniedDuring(u) {
+			c.fail(RightAnswer, "%s at %s called %s not sealed, but its chain was uploaded by %s", u.op, u.start, id(l.ID), l.chainPut)
+		}
 	}
 	if !c.Setting.StoreWatched {
 		return

@@ -36,6 +36,7 @@ func (c *checker) introduce(kind *kind, got history.Thing, e *history.Event) *th
 	t := c.thing(kind, got.ID)
 	got.Gone = false
 	if t.known == never {
+		c.checkUnused(got.ID, e)
 		t.Thing = got
 		in := list{kind, got.Owner}
 		if c.current[in] == nil {

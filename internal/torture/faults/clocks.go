@@ -3,6 +3,8 @@ package faults
 import (
 	"os"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/torture/systemclock"
 )
 
 // ClockFile returns the file that sets the clock of the node with this directory.
@@ -30,5 +32,26 @@ func (f *fault) jumpClock() {
 		for _, n := range nodes {
 			f.check(setClock(n, 0))
 		}
+	}
+}
+
+// moveSystemClock sets the system clock of one node wrong, or of all. It sets them right
+// again, because a store refuses the requests of a node that is off by 15 minutes.
+func (f *fault) moveSystemClock() {
+	nodes := f.shuffled()
+	if f.IntN(4) > 0 {
+		nodes = nodes[:1]
+	}
+	offsets := []time.Duration{5 * time.Second, 10 * time.Minute, 20 * time.Minute, 3 * time.Hour, 10 * 365 * 24 * time.Hour}
+	for _, n := range nodes {
+		offset := offsets[f.IntN(len(offsets))] * time.Duration(1-2*f.IntN(2))
+		f.say("%s's system clock is off by %v", n.Name, offset)
+		f.check(systemclock.Set(n.Config, offset))
+	}
+	f.linger()
+	f.linger()
+	f.say("set right")
+	for _, n := range nodes {
+		f.check(systemclock.Set(n.Config, 0))
 	}
 }

@@ -22,6 +22,9 @@ import (
 //   - A flipped bit may lie unnoticed, so it also lasts as long as its file.
 //   - A node lost for good is damage until no shard lists it. No other node is
 //     restarted in that time, because a shard may then wait for the lost one.
+//
+// So a second disk may be damaged before the first has been refilled. No write is lost,
+// but a shard cannot know that, and pauses its deletion. Only then may it need an operator.
 
 type flippedFile struct {
 	path string
@@ -124,6 +127,26 @@ func (f *fault) harm(nodes []*process, harm func(*fault, *process)) {
 		n.mu.Lock()
 		n.excuses = 2 // a third exit is a crash loop
 		n.mu.Unlock()
+		n.unrepaired.Add(1)
+		go f.awaitRepair(n)
+	}
+	all := f.live()
+	damaged := 0
+	for _, n := range all {
+		if n.unrepaired.Load() > 0 {
+			damaged++
+		}
+	}
+	if 2*damaged >= min(f.Replicas, len(all)) {
+		f.say("%d disks are damaged and not yet refilled", damaged)
+		f.logsLost.Store(true)
+	}
+}
+
+// awaitRepair ends at the latest with the storm, after which every replica must be ready.
+func (f *fault) awaitRepair(n *process) {
+	defer n.unrepaired.Add(-1)
+	for clock.Sleep(f.ctx, 100*time.Millisecond) && !f.caughtUp(f.ctx, n) {
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/clock"
@@ -31,12 +32,20 @@ type kind struct {
 	cause func(*fault)
 }
 
-// addShard is in the deck only if shards are to be added.
-const addShard = "add-shard"
+const (
+	// addShard is in the deck only if shards are to be added.
+	addShard = "add-shard"
+	// systemClock needs a program from package systemclock.
+	systemClock = "system-clock"
+	// clone needs root. Once it is drawn, it waits until the storm is over.
+	clone = "clone"
+)
 
 var kinds = []kind{
 	{"kill", 4, (*fault).kill},
-	{"kill-all", 2, (*fault).killAll},
+	{"kill-all", 2, func(f *fault) { f.restartAll(f.crash) }},
+	{"stop-all", 2, func(f *fault) { f.restartAll(f.terminate) }},
+	{clone, 2, (*fault).clone},
 	{"freeze", 4, (*fault).freeze},
 	{"partition", 4, (*fault).partition},
 	{"one-way", 3, (*fault).oneWay},
@@ -47,6 +56,7 @@ var kinds = []kind{
 	{"join", 1, (*fault).join},
 	{"lose-node", 1, (*fault).loseNode},
 	{"clock", 3, (*fault).jumpClock},
+	{systemClock, 4, (*fault).moveSystemClock},
 	{"lose-messages", 2, noise(0.3, 0, proxy.LoseRequest, proxy.LoseReply)},
 	{"repeat-messages", 1, noise(0.3, 5*time.Second, proxy.Repeat)},
 	{"delay-messages", 2, noise(0.2, 6*time.Second, proxy.DelayRequest, proxy.DelayReply)},
@@ -58,6 +68,10 @@ var kinds = []kind{
 	{"store-late-90s", 1, noise(0.3, workload.LateBy, proxy.LatePut, proxy.LateDelete)},
 	{"store-fails-keys", 2, noise(0.5, 0, proxy.FailKeys)},
 	{"store-cuts-listings", 1, noise(0.8, 0, proxy.ShortListing, proxy.BrokenListing)},
+	{"store-stale-listings", 2, noise(1, 0, proxy.StaleListing)},
+	// A node asks about a sealed layer only if a listing lacks it.
+	{"store-denies-layers", 2, noise(0.9, 0, proxy.DenyLayer, proxy.StaleListing)},
+	{"store-denies-records", 2, noise(1, 0, proxy.DenyOwnObject)},
 	{"store-down", 1, (*fault).storeDown},
 	{addShard, 2, (*fault).addShard},
 }
@@ -85,6 +99,8 @@ type Options struct {
 	Replicas, Spares int
 	// MoreShards is how many shards may be added.
 	MoreShards int
+	// SystemClock says that the nodes run a program from package systemclock.
+	SystemClock bool
 }
 
 // An Injector makes the faults of one run.
@@ -96,6 +112,12 @@ type Injector struct {
 	record   *history.Recorder
 	founders int
 	deck     []kind
+	hand     []kind // what is left of the shuffled deck
+	random   *rand.Rand
+	// recovering is set from the loss of a majority until the operator resumes deletion.
+	recovering bool
+	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
+	logsLost atomic.Bool
 	stores   []*process
 	// databases are the PostgreSQL servers, the primary first, if that is the engine.
 	databases []*process
@@ -113,7 +135,7 @@ type Injector struct {
 // New returns an injector for a cluster that was started behind the network's proxies.
 func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workload.Workload, record *history.Recorder) (*Injector, error) {
 	in := &Injector{Options: o, cluster: cluster, network: network, users: users, record: record,
-		founders: len(cluster.Nodes())}
+		founders: len(cluster.Nodes()), random: rand.New(rand.NewPCG(o.Seed, 1))}
 	for _, p := range cluster.Stores() {
 		in.stores = append(in.stores, &process{Process: p})
 	}
@@ -126,7 +148,7 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 	possible := in.possibleKinds()
 	for _, name := range o.Kinds {
 		if !slices.Contains(kindNames(possible), name) {
-			return nil, fmt.Errorf("there is no fault %q for this engine; choose from %s", name, strings.Join(kindNames(possible), ", "))
+			return nil, fmt.Errorf("there is no fault %q for this engine, these options and this user; choose from %s", name, strings.Join(kindNames(possible), ", "))
 		}
 	}
 	for _, k := range possible {
@@ -141,27 +163,29 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 // cluster does not recover from one. The seed fixes the order of the faults and
 // their random choices, but not how they interleave with the cluster's work.
 func (in *Injector) Run(ctx context.Context, duration time.Duration) (recovered bool, err error) {
-	random := rand.New(rand.NewPCG(in.Seed, 1))
-	var hand []kind
 	recovered = true
 	for end := time.Now().Add(duration); recovered && time.Now().Before(end) && ctx.Err() == nil; {
 		storm, cancel := context.WithCancel(ctx)
 		var active sync.WaitGroup
+		var afterwards *fault
 		for calm := time.Now().Add(min(stormLength, time.Until(end))); time.Now().Before(calm) && ctx.Err() == nil; {
-			if len(hand) == 0 {
-				hand = slices.Clone(in.deck)
-				random.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
+			f := in.newFault(storm, in.draw())
+			if f.kind.name == clone {
+				afterwards = f
+			} else {
+				active.Go(f.run)
 			}
-			f := &fault{Injector: in, Rand: rand.New(rand.NewPCG(random.Uint64(), 2)), ctx: storm, kind: hand[0]}
-			hand = hand[1:]
-			active.Go(f.run)
-			clock.Sleep(ctx, min(time.Duration(random.Float64()*2*float64(in.Gap)), time.Until(calm)))
+			clock.Sleep(ctx, min(time.Duration(in.random.Float64()*2*float64(in.Gap)), time.Until(calm)))
 		}
 		// Some faults end only when the cluster has repaired their damage.
 		limit := time.AfterFunc(longestFault+in.Patience, cancel)
 		active.Wait()
 		limit.Stop()
-		recovered = in.Recover(storm)
+		recovered = in.Recover(storm) && in.Unattended(storm)
+		if recovered && afterwards != nil {
+			afterwards.run()
+			recovered = in.Recover(storm) && in.Unattended(storm)
+		}
 		cancel()
 	}
 	in.mu.Lock()
@@ -170,6 +194,21 @@ func (in *Injector) Run(ctx context.Context, duration time.Duration) (recovered 
 		in.err = errors.Join(in.err, setClock(n, 0))
 	}
 	return recovered, in.err
+}
+
+func (in *Injector) draw() kind {
+	if len(in.hand) == 0 {
+		hand := slices.Clone(in.deck)
+		in.random.Shuffle(len(hand), func(i, j int) { hand[i], hand[j] = hand[j], hand[i] })
+		in.hand = hand
+	}
+	drawn := in.hand[0]
+	in.hand = in.hand[1:]
+	return drawn
+}
+
+func (in *Injector) newFault(ctx context.Context, k kind) *fault {
+	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(in.random.Uint64(), 2)), ctx: ctx, kind: k}
 }
 
 // Recover records whether every shard commits and every replica runs again

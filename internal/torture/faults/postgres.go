@@ -6,21 +6,24 @@ import (
 	"time"
 )
 
-// replicaKinds harm the replicas on a node's disk. With PostgreSQL there are
+// replicaKinds harm or copy the replicas on a node's disk. With PostgreSQL there are
 // none, and the database's own disks are its operator's promise (docs/postgres.md).
-var replicaKinds = []string{"old-disk", "flipped-bits", "amnesia"}
+var replicaKinds = []string{"old-disk", "flipped-bits", "amnesia", clone}
 
 var postgresKinds = []kind{
 	{"postgres-kill", 5, (*fault).killDatabases},
 	{"postgres-freeze", 5, func(f *fault) { f.suspend(f.someDatabases()...) }},
 }
 
-// possibleKinds returns the faults that make sense for the cluster's engine.
+// possibleKinds returns the faults that make sense for the cluster's engine, and that can be made here.
 func (in *Injector) possibleKinds() []kind {
+	possible := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
+		return k.name == systemClock && !in.SystemClock || k.name == clone && CanClone() != nil
+	})
 	if len(in.databases) == 0 {
-		return kinds
+		return possible
 	}
-	return slices.DeleteFunc(slices.Concat(kinds, postgresKinds), func(k kind) bool { return slices.Contains(replicaKinds, k.name) })
+	return slices.DeleteFunc(slices.Concat(possible, postgresKinds), func(k kind) bool { return slices.Contains(replicaKinds, k.name) })
 }
 
 // someDatabases draws the primary, a standby, both standbys or all. Without

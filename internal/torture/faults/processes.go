@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/clock"
@@ -21,6 +22,8 @@ type process struct {
 	claimed bool
 	// images are copies of its disk, oldest first. They go with the claim.
 	images []string
+	// unrepaired counts the damage to its disk since it last had all its replicas ready.
+	unrepaired atomic.Int32
 
 	mu sync.Mutex
 	// down says that the test has killed it, and has yet to start it again.
@@ -104,6 +107,12 @@ func (f *fault) crash(processes ...*process) {
 	f.stop((*local.Process).Kill, processes...)
 }
 
+// terminate stops processes cleanly.
+func (f *fault) terminate(processes ...*process) {
+	f.say("stop %v with SIGTERM", names(processes))
+	f.stop((*local.Process).Stop, processes...)
+}
+
 func (f *fault) restart(processes ...*process) {
 	f.say("start %v", names(processes))
 	for _, p := range processes {
@@ -122,8 +131,7 @@ func (f *fault) kill() {
 	}
 	defer f.release(n)
 	if f.IntN(5) == 0 {
-		f.say("stop %s with SIGTERM", n.Name)
-		f.stop((*local.Process).Stop, n)
+		f.terminate(n)
 	} else {
 		f.crash(n)
 	}
@@ -137,13 +145,14 @@ func (f *fault) kill() {
 	}
 }
 
-func (f *fault) killAll() {
+// restartAll ends all nodes at once, and starts them one by one.
+func (f *fault) restartAll(end func(...*process)) {
 	nodes := f.shuffled()
 	if !f.claim(nodes...) {
 		return
 	}
 	defer f.release(nodes...)
-	f.crash(nodes...)
+	end(nodes...)
 	for _, n := range nodes {
 		f.takeImage(n)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/local"
 )
 
 // Renew does what an operator does over a year: it adds two nodes, restarts all
@@ -52,8 +51,7 @@ func (f *fault) roll(n *process) error {
 	if err := f.until(n.Name+" is free", func() bool { return f.claim(n) }); err != nil {
 		return err
 	}
-	f.say("stop %s with SIGTERM", n.Name)
-	f.stop((*local.Process).Stop, n)
+	f.terminate(n)
 	f.restart(n)
 	f.release(n)
 	return f.until(n.Name+" is ready", func() bool { return n.Ready(f.ctx) == nil })

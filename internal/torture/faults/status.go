@@ -9,7 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/torture/history"
 )
 
 // A report is what a node says of its replicas, by shard.
@@ -36,6 +38,23 @@ func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
 	}
 	defer response.Body.Close()
 	return io.ReadAll(response.Body)
+}
+
+// caughtUp reports whether a node has every replica that it should, and all are ready.
+func (in *Injector) caughtUp(ctx context.Context, n *process) bool {
+	var r report
+	text, err := in.ask(ctx, n)
+	if err != nil || json.Unmarshal(text, &r) != nil || len(r.Members) == 0 {
+		return false
+	}
+	for shard, members := range r.Members {
+		for _, url := range members.Voters {
+			if url == n.URL && !r.Hosted[shard].Ready {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // unsettled says why the cluster is not at full strength, or "" if it is: each
@@ -93,4 +112,50 @@ func (in *Injector) describe() string {
 		text += fmt.Sprintf("  %s: %s", n.Name, said)
 	}
 	return text
+}
+
+// Unattended records whether, within the cluster's patience and with no operator,
+// every shard owns the bucket, collects, and has no loss that waits to be accepted. The one
+// exception is a shard that rightly believes that it has lost most of its logs. It is
+// resumed, but it has lost nothing, so it gets no takeover and no loss is accepted.
+func (in *Injector) Unattended(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, in.Patience)
+	defer cancel()
+	e := history.Event{Op: history.Unattended, Start: in.record.Now(), Result: history.OK}
+	var last *api.GetCollectorResponse
+	well := func(c *api.GetCollectorResponse) bool {
+		last = c
+		collects := c.Paused == "" && c.Losses.GetMissingLayers() == 0 && c.Losses.GetUnaccountedObjects() == 0
+		return c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER && (collects || in.recovering)
+	}
+	defer in.logsLost.Store(false)
+	operator := &fault{Injector: in, ctx: ctx, kind: kind{name: "resume-after-lost-logs", cause: func(f *fault) {
+		_ = f.operate("gc", "resume") // it is refused until the shards have settled
+	}}}
+	for !in.everyShard(ctx, in.users.Admin(), well) {
+		if in.logsLost.Load() && !in.recovering && strings.Contains(last.GetPaused(), "lost a majority of its disks") {
+			operator.story = nil
+			operator.run()
+		}
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			e.Result = history.Failed
+			e.Detail = fmt.Sprint("the faults had ended, but a shard still waits: ", last)
+			break
+		}
+	}
+	in.record.Add(e)
+	return e.Result == history.OK
+}
+
+// everyShard reports whether each shard answers, and with a state that is accepted.
+func (in *Injector) everyShard(ctx context.Context, admin api.AdminServiceClient, accept func(*api.GetCollectorResponse) bool) bool {
+	for shard := range uint32(in.users.Shards()) {
+		limited, cancel := context.WithTimeout(ctx, 3*time.Second)
+		state, err := admin.GetCollector(limited, &api.GetCollectorRequest{Shard: shard})
+		cancel()
+		if err != nil || !accept(state) {
+			return false
+		}
+	}
+	return true
 }

@@ -44,6 +44,26 @@ const (
 	Delete Op = "delete"
 	// Decoy is an object that is not a layer of this repository.
 	Decoy Op = "decoy"
+	// Denial is a 404 that the proxy gave a node for the one key in Keys, without asking the store.
+	Denial Op = "denial"
+	// Untimely is a reply whose URLs the Node signed by a wrong clock. The call is repeated.
+	Untimely Op = "untimely"
+)
+
+// Copy is the Node of a Delete that a copy of the cluster sent.
+const Copy = "copy"
+
+// The steps of a run that loses a majority's disks.
+const (
+	// Loss divides the record. All that was acknowledged before its Start is in the
+	// surviving logs. No call from before its End is ever sent again.
+	Loss Op = "loss"
+	// Survey has the Things from before the loss that are listed, and the Keys of every object.
+	Survey Op = "survey"
+	// Resume comes just before the operator lets the shards delete again.
+	Resume Op = "resume"
+	// Discard comes just before the test ends all snapshots and holds from before the loss.
+	Discard Op = "discard"
 )
 
 // What the test itself did and saw.
@@ -57,6 +77,8 @@ const (
 	Exit Op = "exit"
 	// Recovery is a wait, with no fault in the way, for the cluster to serve.
 	Recovery Op = "recovery"
+	// Unattended is a wait, with no fault in the way, for every shard to own the bucket and collect.
+	Unattended Op = "unattended"
 	// Bucket lists the Keys of every object, once the collector has had its time.
 	Bucket Op = "bucket"
 	// Inspection has the Problems that a shard reports about itself.

@@ -36,7 +36,9 @@ type Network struct {
 	mu      sync.Mutex
 	random  *rand.Rand
 	names   map[string]string // by URL
+	stores  map[string]store  // by URL
 	servers []*http.Server
+	flushed chan struct{} // closed and replaced by Flush
 	cuts    []*Cut
 	noises  []*Noise
 	changed chan struct{} // closed and replaced when a cut comes or goes
@@ -51,6 +53,8 @@ func New(seed uint64, record *history.Recorder) *Network {
 		healed:  make(chan struct{}),
 		random:  rand.New(rand.NewPCG(seed, 0)),
 		names:   map[string]string{},
+		stores:  map[string]store{},
+		flushed: make(chan struct{}),
 		changed: make(chan struct{}),
 	}
 }
@@ -102,6 +106,12 @@ const (
 	// ShortListing ends a page after a few keys, and BrokenListing in mid-reply.
 	ShortListing
 	BrokenListing
+	// StaleListing repeats an earlier answer to the same listing.
+	StaleListing
+	// DenyLayer and DenyOwnObject tell a node that an object does not exist. The
+	// second is for ownership records, markers and all else that is not a layer.
+	DenyLayer
+	DenyOwnObject
 )
 
 // Cut starts a cut, and returns the function that ends it.
@@ -135,6 +145,15 @@ func (n *Network) Heal() {
 		default:
 			close(n.healed)
 		}
+	})
+	n.late.Wait()
+}
+
+// Flush delivers what is held back. No noise may be in force.
+func (n *Network) Flush() {
+	n.change(func() {
+		close(n.flushed)
+		n.flushed = make(chan struct{})
 	})
 	n.late.Wait()
 }
@@ -186,9 +205,13 @@ func (n *Network) pass(ctx context.Context, from, to string) bool {
 	}
 }
 
-// hold waits out a delay, unless the network heals or ctx ends first.
+// hold waits out a delay, unless the network heals or is flushed, or ctx ends first.
 func (n *Network) hold(ctx context.Context, delay time.Duration) {
+	n.mu.Lock()
+	flushed := n.flushed
+	n.mu.Unlock()
 	select {
+	case <-flushed:
 	case <-time.After(delay):
 	case <-n.healed:
 	case <-ctx.Done():

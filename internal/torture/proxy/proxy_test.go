@@ -202,6 +202,17 @@ func TestTheStoreMisbehaves(t *testing.T) {
 	during(LosePutReply, 1, func() bool { return put(ctx, "unconfirmed") != nil && count() == 20 })
 	during(ShortListing, 1, func() bool { return count() == 2 && must(list()).IsTruncated })
 	during(BrokenListing, 1, func() bool { _, err := list(); return err != nil })
+	during(StaleListing, 1, func() bool { return put(ctx, "new") == nil && count() == 20 })
+	must(0, s3.RemoveObject(ctx, account.Bucket, "new", minio.RemoveObjectOptions{}))
+	for mishap, key := range map[Mishap]string{DenyLayer: "layers/a", DenyOwnObject: "tidemark/a"} {
+		must(0, put(ctx, key))
+		during(mishap, 1, func() bool {
+			_, err := s3.StatObject(ctx, account.Bucket, key, minio.StatObjectOptions{})
+			return minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
+		})
+		must(s3.StatObject(ctx, account.Bucket, key, minio.StatObjectOptions{}))
+		must(0, s3.RemoveObject(ctx, account.Bucket, key, minio.RemoveObjectOptions{}))
+	}
 	during(FailKeys, 0.5, func() bool { return deleteAll() > 0 && count() > 0 && count() < 20 })
 	during(LoseDeleteReply, 1, func() bool { return deleteAll() > 0 && count() == 0 })
 	must(0, put(ctx, "doomed"))

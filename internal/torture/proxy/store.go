@@ -26,12 +26,22 @@ type store struct {
 	address string
 	// account lets it sign the requests that it changes.
 	account func() config.Store
+	memory  *memory
+
+	// These are set only for a copy of the cluster.
+	caller     string
+	oldRecords map[string]*reply
 }
 
 // FrontStore puts a proxy before the store at an address, and returns its
 // URL. The proxy records every DELETE.
 func (n *Network) FrontStore(name, address string, account func() config.Store) (string, error) {
-	return n.serve(name, nil, store{n, address, account})
+	s := store{Network: n, address: address, account: account, memory: newMemory()}
+	url, err := n.serve(name, nil, s)
+	if err == nil {
+		n.change(func() { n.stores[url] = s })
+	}
+	return url, err
 }
 
 func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -49,6 +59,8 @@ func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = s.write(r.Context(), m, LatePut, LosePutReply)
 	case r.Method == http.MethodGet && query.Has("list-type"):
 		answer = s.list(r.Context(), m)
+	case (r.Method == http.MethodGet || r.Method == http.MethodHead) && key != "" && fromNode(r):
+		answer = s.read(r.Context(), m, key)
 	default:
 		answer = s.send(r.Context(), m)
 	}
@@ -85,8 +97,15 @@ func (s store) list(ctx context.Context, m message) *reply {
 		m = s.sign(m)
 	}
 	answer := s.send(ctx, m)
+	if answer != nil && answer.status == http.StatusOK {
+		first := s.memory.firstListing(m.URL.RequestURI(), answer)
+		if s.happens(StaleListing) {
+			answer = first
+		}
+	}
 	if answer != nil && s.happens(BrokenListing) {
-		answer.header.Del("Content-Length") // so only the XML shows that it is not whole
+		answer = &reply{answer.status, answer.header.Clone(), answer.body} // the memory may have it
+		answer.header.Del("Content-Length")                                // so only the XML shows that it is not whole
 		answer.body = answer.body[:len(answer.body)*2/3]
 	}
 	return answer
@@ -119,7 +138,7 @@ func parseBatch(body []byte) (b batch) {
 
 // delete carries a DELETE of one key or many, and records what its sender is told.
 func (s store) delete(ctx context.Context, m message, b batch) (answer *reply) {
-	e := history.Event{Op: history.Delete, Start: s.record.Now(), Result: history.Unavailable}
+	e := history.Event{Op: history.Delete, Start: s.record.Now(), Node: s.caller, Result: history.Unavailable}
 	for _, object := range b.Objects {
 		e.Keys = append(e.Keys, object.Key)
 	}

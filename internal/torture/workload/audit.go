@@ -22,7 +22,7 @@ func (w *Workload) Reach(ctx context.Context, shards int) bool {
 	s, anchors := w.Session(ctx, nil), make([]*Layer, shards)
 	copy(anchors, w.anchored())
 	for slices.Contains(anchors, nil) && ctx.Err() == nil {
-		if s.host = s.Register(operatorName, fmt.Sprint("boot", w.streams.Add(1))); s.host == nil {
+		if s.host = s.Register(w.operatorName(), fmt.Sprint("boot", w.streams.Add(1))); s.host == nil {
 			return false
 		}
 		if snapshot, ok := s.Build(nil, 1); ok {
@@ -130,11 +130,11 @@ func gather[T any](items []T, list func(T) Answer) (all []history.Thing) {
 
 // takeStock lists every snapshot and hold, once the fences have done their work.
 func (s *Session) takeStock(patience time.Duration) (snapshots, holds []history.Thing) {
-	hosts := []string{operatorName}
+	hosts := []string{s.operatorName()}
 	for i := range hostCount {
-		hosts = append(hosts, fmt.Sprint("host", i))
+		hosts = append(hosts, s.hostName(i))
 	}
-	snapshots = gather(namespaces, func(name string) Answer { return s.Call(history.Event{Op: history.ListSnapshots, Name: name}) })
+	snapshots = gather(s.Namespaces(), func(name string) Answer { return s.Call(history.Event{Op: history.ListSnapshots, Name: name}) })
 	holders := gather(hosts, func(name string) Answer { return s.Call(history.Event{Op: history.ListHolders, Name: name}) })
 	waiting, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()

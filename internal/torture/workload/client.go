@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -49,7 +50,8 @@ func (a Answer) Live() string {
 type client struct {
 	record *history.Recorder
 	// transports speak HTTP/1.1 and HTTP/2.
-	transports [2]*http.Client
+	transports   [2]*http.Client
+	movingClocks bool
 
 	mu     sync.Mutex
 	nodes  []*node
@@ -128,6 +130,32 @@ func (c *client) Topology(ctx context.Context) (*api.GetTopologyResponse, error)
 
 // Attempt sends a request once. The event says what to send.
 func (c *client) Attempt(ctx context.Context, request history.Event) Answer {
+	a := c.attempt(ctx, request)
+	c.record.Add(a.Event)
+	// A node learns that its clock has jumped only from the store's next reply. The
+	// answer is judged like any other, but the host must ask again for its URLs.
+	if c.movingClocks && a.untimely() {
+		c.record.Add(history.Event{Op: history.Untimely, Start: a.Start, Node: a.Node, Result: history.Refused})
+		a.Result = history.Unavailable
+	}
+	return a
+}
+
+// untimely reports whether the answer's URLs were signed at a time that the store may refuse.
+func (a Answer) untimely() bool {
+	const tolerance = 11 * time.Minute
+	for _, t := range a.transfers {
+		_, query, _ := strings.Cut(objectsOf(t)[0].GetUrl(), "?")
+		values, _ := url.ParseQuery(query) // a malformed URL fails when it is used
+		signed, err := time.Parse("20060102T150405Z", values.Get("X-Amz-Date"))
+		if err == nil && time.Since(signed).Abs() > tolerance {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *client) attempt(ctx context.Context, request history.Event) Answer {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	n, a := c.pick(), Answer{Event: request}
@@ -137,7 +165,6 @@ func (c *client) Attempt(ctx context.Context, request history.Event) Answer {
 		_, a.Stated = api.StatedReason(err)
 	}
 	a.End = c.record.Now()
-	c.record.Add(a.Event)
 	if !a.Answered() {
 		c.mu.Lock()
 		n.failed = time.Now()
@@ -221,7 +248,7 @@ func (a *Answer) listPage(ctx context.Context, stub api.RepositoryServiceClient,
 		}
 		return r.GetNextPageToken(), err
 	case history.ListSnapshots:
-		r, err := stub.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Name, PageSize: size, PageToken: page})
+		r, err := stub.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Name, WithMissing: true, PageSize: size, PageToken: page})
 		for _, s := range r.GetSnapshots() {
 			a.Things = append(a.Things, snapshotOf(s))
 		}

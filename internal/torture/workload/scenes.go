@@ -249,7 +249,7 @@ func (s *Session) oldToken() {
 func (s *Session) browse() {
 	switch s.IntN(10) {
 	case 0:
-		s.Call(history.Event{Op: history.ListSnapshots, Name: namespaces[s.IntN(len(namespaces))]})
+		s.Call(history.Event{Op: history.ListSnapshots, Name: s.anyNamespace()})
 	case 1:
 		s.Call(history.Event{Op: history.ListHolds, Holder: s.host.Holder})
 	case 2:

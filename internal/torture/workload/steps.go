@@ -70,7 +70,7 @@ func (s *Session) Request(op history.Op, layer *Layer) history.Event {
 		request.Layer = layer.ID
 	}
 	if op == history.Publish {
-		request.Name = namespaces[s.IntN(len(namespaces))]
+		request.Name = s.anyNamespace()
 	}
 	return request
 }

@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	hostCount    = 12
-	operatorName = "operator"
+	hostCount = 12
 	// maxSessions bounds the sessions that pile up while a shard is down.
 	maxSessions = 1000
 	// keptSnapshots is how many snapshots stay before users delete some.
@@ -31,7 +30,19 @@ const (
 	LateBy = 90 * time.Second
 )
 
-var namespaces = []string{"default", "red", "green", "blue"}
+// Namespaces returns those that the workload publishes in.
+func (w *Workload) Namespaces() []string {
+	return []string{w.prefix + "default", w.prefix + "red", w.prefix + "green", w.prefix + "blue"}
+}
+
+func (s *Session) anyNamespace() string {
+	all := s.Namespaces()
+	return all[s.IntN(len(all))]
+}
+
+func (w *Workload) hostName(i int) string { return fmt.Sprint(w.prefix, "host", i) }
+
+func (w *Workload) operatorName() string { return w.prefix + "operator" }
 
 // Options describe a workload.
 type Options struct {
@@ -40,6 +51,8 @@ type Options struct {
 	Stores []config.Store
 	// Credential is an admin's, or nil.
 	Credential *certs.Credential
+	// MovingClocks says that a node's system clock may be wrong, and with it its URLs.
+	MovingClocks bool
 	// Setting gets the repository's name and goes at the top of the record.
 	Setting history.Setting
 }
@@ -51,12 +64,15 @@ type Workload struct {
 	buckets    []bucket
 	repository string
 	decoys     []string
+	// prefix begins the names of its hosts and namespaces.
+	prefix string
 	// operator is a host that never crashes.
 	operator *Host
 
 	streams atomic.Uint64
 	// stopping is closed when pauses should end and no more work should start.
 	stopping chan struct{}
+	stop     sync.Once
 	work     sync.WaitGroup
 
 	mu     sync.Mutex
@@ -103,6 +119,7 @@ type Host struct {
 // New starts the record and gives each shard of a healthy cluster its anchor.
 func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, error) {
 	w := &Workload{client: newClient(record, o.Credential), seed: o.Seed, stopping: make(chan struct{}), layers: map[string]*Layer{}}
+	w.movingClocks = o.MovingClocks
 	w.SetNodes(o.Nodes)
 	for _, s := range o.Stores {
 		b, err := openBucket(s)
@@ -123,11 +140,20 @@ func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, e
 	}
 	o.Setting.Began, o.Setting.Repository = record.Began(), w.repository
 	record.Add(history.Event{Op: history.Begin, Setting: &o.Setting})
-	if w.operator = w.Session(ctx, nil).Register(operatorName, "boot"); w.operator == nil || !w.Reach(ctx, shards) {
-		return nil, fmt.Errorf("before any fault, not every shard took a snapshot; see the record: %v", ctx.Err())
+	if err := w.anchor(ctx, shards); err != nil {
+		return nil, err
 	}
 	w.plantDecoys(ctx, w.anchors[0])
 	return w, ctx.Err()
+}
+
+// anchor registers the operator, and gives each shard its anchor.
+func (w *Workload) anchor(ctx context.Context, shards int) error {
+	w.operator = w.Session(ctx, nil).Register(w.operatorName(), "boot")
+	if w.operator == nil || !w.Reach(ctx, shards) {
+		return fmt.Errorf("with no fault in the way, not every shard took a snapshot; see the record: %v", ctx.Err())
+	}
+	return nil
 }
 
 // Start starts the hosts, and sessions at a rate per second, until Stop.
@@ -161,7 +187,7 @@ func (w *Workload) Start(ctx context.Context, rate float64) {
 // Stop lets the sessions finish, and returns when every request that was ever
 // sent has its answer, or the context of Start has ended.
 func (w *Workload) Stop() {
-	close(w.stopping)
+	w.stop.Do(func() { close(w.stopping) })
 	w.work.Wait()
 }
 
@@ -213,7 +239,7 @@ func (s *Session) oneIn(n int) bool { return s.IntN(n) == 0 }
 // liveHost runs one machine through its lives. Each ends in a crash or in a
 // fence that it does not notice, and a crashed one is fenced late or never.
 func (s *Session) liveHost(i int) {
-	name := fmt.Sprint("host", i)
+	name := s.hostName(i)
 	for life := 0; ; life++ {
 		host := s.Register(name, fmt.Sprint("boot", life))
 		if host == nil {
