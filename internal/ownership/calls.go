@@ -87,10 +87,11 @@ func (o *Owner) reason() error {
 	return o.failure
 }
 
-// EnsureRecord returns once the buckets have a record of this shard, whichever history's it is.
+// EnsureRecord returns once the buckets have a record of this shard, whichever history's
+// it is. It does not wait for one that has gone missing, which only a takeover can mend.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
 	err := o.round(ctx)
-	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) || errors.Is(err, catalog.ErrRecordMissing) {
 		return nil
 	}
 	return err

@@ -28,10 +28,8 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		secret := rand.Text()
 		return do(func(tx *catalog.Tx) { tx.Found(secret, shards) })
 	}
-	if s.Announce != nil {
-		if err := s.Announce(ctx); err != nil {
-			return err
-		}
+	if err := s.announce(ctx); err != nil {
+		return err
 	}
 	for after := uint32(0); ; {
 		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: after})
@@ -54,6 +52,18 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		}
 		after = page.Fenced[len(page.Fenced)-1]
 	}
+}
+
+// announce waits until shard 0 serves. Of two clusters that are founded on one bucket,
+// the one that has lost shard 0 must not win the other shards (I15).
+func (s *Shard) announce(ctx context.Context) error {
+	if s.Announce == nil {
+		return nil
+	}
+	if _, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{}); err != nil {
+		return err
+	}
+	return s.Announce(ctx)
 }
 
 // JoinShard lists a shard and returns a page of fences. It runs on shard 0.
