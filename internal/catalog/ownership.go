@@ -116,9 +116,6 @@ func (s *State) doubtHistory() {
 	o.startedAt = o.number
 	s.serials.inherited = true
 	s.serials.claimed = false
-	if o.founded {
-		s.lastHolder |= holderBlock - 1 // the rest of the block may have been issued
-	}
 }
 
 // TakeOver accepts exactly the values that an operator has seen, one for each
@@ -145,10 +142,11 @@ func (tx *Tx) StopGranting() { tx.State.Ownership.stopping = true }
 
 // A Reading is what a leader has read from the buckets, and what it knows of itself.
 type Reading struct {
-	Values     []string // one for each bucket; empty where it said that there is no record
-	Epoch      string
-	Generation int
-	Waited     bool // the wait after a cold start is over
+	Values      []string // one for each bucket; empty where it said that there is no record
+	Epoch       string
+	Generation  int
+	Waited      bool // its own wait after a cold start is over
+	Unconfirmed bool // some shard of its cluster has yet to find its own record after that wait
 }
 
 // A RecordWrite is a new value for the records. It may be written once the
@@ -162,10 +160,10 @@ type RecordWrite struct {
 // and may be replaced, it prepares the next value.
 func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 	o := &tx.State.Ownership
-	var missing, old bool
+	var absent, old bool
 	for bucket, value := range read.Values {
 		if value == "" {
-			missing = missing || o.founded && !o.accepts(bucket, value)
+			absent = absent || !o.accepts(bucket, value)
 			continue
 		}
 		record, err := ParseRecord(value)
@@ -185,14 +183,16 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 	switch {
 	case o.Foreign:
 		return RecordWrite{}, ErrForeign
-	case missing:
+	case absent && o.founded:
 		return RecordWrite{}, ErrRecordMissing
 	}
-	if !slices.Contains(read.Values, "") {
+	if !absent {
 		o.founded = true
 		o.unchecked = false
 	}
-	if o.Waiting && old && !read.Waited {
+	// No other shard can join, and so none can confirm, until shard 0 has been founded.
+	awaitsOthers := read.Unconfirmed && (o.founded || tx.shard != 0)
+	if o.Waiting && old && (!read.Waited || awaitsOthers) {
 		return RecordWrite{}, ErrMustWait
 	}
 	o.number++

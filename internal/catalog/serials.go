@@ -82,6 +82,11 @@ func (tx *Tx) TakeSerials(block uint64) (taken bool) {
 	if s.issuedTo != 0 {
 		tx.put(issuedKey(s.block()), &pointer{s.issuedTo})
 	}
+	// Another history may have issued the rest of the holder numbers in hand, unless
+	// this is the first claim that any has made.
+	if s.inherited && block > 1 {
+		tx.State.lastHolder |= holderBlock - 1
+	}
 	*s = serials{next: FirstSerial(block), claimed: true}
 	return true
 }

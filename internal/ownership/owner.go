@@ -176,12 +176,15 @@ func (o *Owner) round(ctx context.Context) error {
 
 func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	longEnough := o.Clock.Monotonic()-o.began >= periodsToWait*o.Period
-	waited := longEnough && o.allConfirm(ctx)
+	unconfirmed := longEnough && !o.allConfirm(ctx)
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
 		return catalog.Covered{}, err
 	}
-	reading := catalog.Reading{Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(), Waited: waited}
+	reading := catalog.Reading{
+		Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(),
+		Waited: longEnough, Unconfirmed: unconfirmed,
+	}
 	o.mu.Lock()
 	o.values = reading.Values
 	o.mu.Unlock()
