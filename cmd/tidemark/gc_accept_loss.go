@@ -65,6 +65,9 @@ them all, and then this. It shows what was found, and gives up only that.`,
 }
 
 func acceptLoss(ctx context.Context, r *remote, shard uint32, shown *api.Losses) error {
+	if shown.MissingLayers+shown.UnaccountedObjects == 0 {
+		return nil
+	}
 	req := &api.AcceptLossRequest{Shard: shard, FoundBefore: shown.FoundBefore}
 	for {
 		reply, err := r.Raw().AcceptLoss(ctx, req)

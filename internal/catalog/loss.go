@@ -214,6 +214,19 @@ func (tx *Tx) dismissAlarms() {
 	}
 }
 
+// FoundBefore returns the serial with which an operator can accept the findings so far.
+// It is 0 while another history may be using the same serials.
+func (s *State) FoundBefore() uint64 {
+	if s.Serving() != nil {
+		return 0
+	}
+	return s.NextSerial()
+}
+
+// Showed reports whether a FoundBefore is certainly this history's, which its block proves (I14).
+// Another history's could cover findings that the operator has never seen.
+func (s *State) Showed(foundBefore uint64) bool { return BlockOf(foundBefore) == s.serials.block() }
+
 // AcceptLoss gives up the findings that were made before a serial, among about limit
 // from a key on. A missing layer is dropped with all that rests on it, and an object
 // that is unaccounted for is condemned. It returns where to go on, or nil at the end.

@@ -135,7 +135,7 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
 			FullMarks: s.Mark.Finished, LastMarkMs: s.Mark.LastMillis, MarkedLayers: s.Mark.Seen,
 			Losses: &api.Losses{
-				MissingLayers: s.Losses.Missing + s.Losses.Alarms, FoundBefore: s.NextSerial(),
+				MissingLayers: s.Losses.Missing + s.Losses.Alarms, FoundBefore: s.FoundBefore(),
 				UnaccountedObjects: s.Losses.Unaccounted, UnaccountedBytes: s.Losses.UnaccountedBytes,
 			},
 		}

@@ -178,6 +178,9 @@ func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) 
 		if !tx.State.Recovery.Walked() {
 			return nil, catalog.ErrSettling
 		}
+		if !tx.State.Showed(req.FoundBefore) {
+			return nil, api.Errorf(api.InvalidArgument, "the shard has restarted since it showed its findings; run the command again")
+		}
 		return &api.AcceptLossResponse{Next: tx.AcceptLoss(req.FoundBefore, req.From, c.Sizes.Batch)}, nil
 	})
 }
