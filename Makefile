@@ -28,9 +28,9 @@ demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM,
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores.
-test: system-packages lint model ## Run the linters, the models, 12,000 simulated schedules, the tests with the race detector, and a short torture and audit
+test: system-packages lint model ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
 	go test ./internal/sim -run Schedules -schedules 8000
-	go test ./internal/sim -run 'LinkRaces|ForcedStarts'
+	go test ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies'
 	go test -race -count=1 -timeout 30m $$(go list ./... | grep -Ev '/(torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
 	go test -count=1 -run 'Test(Audit|MainJob|Trespass|StuckKeys|EveryRule)' ./test/audit
@@ -105,7 +105,7 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 SCHEDULES := 1000000
 simulate: ## Simulate a million schedules, and a quarter as many each of link races and forced starts; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
-	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts' -schedules $$(($(SCHEDULES) / 4))
+	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies' -schedules $$(($(SCHEDULES) / 4))
 
 # Twelve shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=

@@ -22,7 +22,7 @@ also about to be changed for speed, which needs a check that answers in seconds.
 - **The sweepers read under a real mutex.** While one chore waits inside a read, the other chores of
   its node wait too. Requests, commits and decisions that are already queued go on.
 - **The race detector** made 2,000 schedules cost 290 s of CPU instead of 25, to watch one thread. So
-  `make test` runs 12,000 without it, and 200 of each family with it.
+  `make test` runs 16,000 without it, and 200 of each family with it.
 
 A schedule has about 4,000 steps and takes about 11 ms.
 
@@ -98,7 +98,7 @@ is not stretched. In 8,000 schedules of each (08eab1b's simulation, on the code 
 
 `TestForcedStarts` takes shards back to any commit since they were first ready, on any branch: together, one after
 another, and while they settle. The old nodes go off and their DELETEs die. All other messages go on.
-The clock is held above the lost serials, as [the design](forced-start.md) assumes.
+Clocks may go back with them. An operator takes over the records that are foreign, accepts the losses that the shards show, and resumes.
 
 **It has a judge of its own.** The oracle believes that what it was told stays true, and nearly each of its checks would have needed an
 exception. And what is promised depends on what the surviving logs hold, which no client knows. So the *historian* reads every commit as it lands.
@@ -107,7 +107,7 @@ From the first forced start the oracle is only the clients' memory. The historia
 - A snapshot or hold stays, with its chain, unless its end was asked for or a forced start broke it.
 - A broken one keeps its bytes until a shard on its chain, at or below that layer, is resumed.
 - A grant is whole. The one excuse is a chain through lost rows, on a shard that has not settled since the loss.
-- Once all are settled, whatever stands is whole and is promised again, each link above it has a hold, no name dangles,
+- Once all are settled, whatever stands is marked as missing, or is whole and is promised again. Each link above it has a hold, no name dangles,
   and every shard has every fence that survived. A new host can pin every snapshot.
 - No holder number is given twice. A token has one outcome until its record may have been lost.
 - After the resume only what is reachable is left, and in the end no row.
@@ -139,8 +139,53 @@ away, and undo the very commit that the message rests on (`trap.go`). Two of the
 Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. With its fix (da45f5d) it passes, and so do the 70,000 from 100,001 on.
 Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](../docs/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
+## Several histories
+
+The rules for deleting only with proof (I13 to I15) are about what no single history can see. So they have a third judge, the *referee*.
+It keeps the tree of all commits of all histories, and knows which commit prepared each record. It never asks a shard whose a record is. It requires that:
+
+- No layer, snapshot, hold or holder number is issued twice, by any two histories.
+- A DELETE is for a layer that this history issued or an operator was shown, and in every bucket a record has named a commit of this history in which that layer is condemned.
+- No history that contains the record has a reference to that layer, or a link whose hold is released. [The documented cases](../docs/guarantees.md#a-second-history) are excused.
+- A write replaces only a record of its own history, or the very value that an operator saw. A missing one is made again only on an operator's word.
+- Nothing is granted after a cold start under a foreign record, after reading one, or after a final record.
+- A snapshot or hold goes only if its end was asked for, or an operator was shown a missing layer of its chain.
+
+It watches the forced starts too, and two new families. Both have one or two buckets, false 404s of layers and records, stale and short listings, and writes of records that are lost or land late.
+
+**`TestRestarts`** is a healthy cluster, with power cuts and clean stops of one shard or all, also while it is founded. The oracle holds it to every ordinary promise, and no operator comes.
+
+**`TestCopies`** has three scripts. Twins are founded together, and one must get every shard. Or copies wait beside a healthy original, perhaps with one shard down, and must never write.
+Or copies, old disks and blank ones start beside the original or in its place, records are deleted, and operators take over and accept losses without turning anything off.
+In the end one cluster is kept and forced to start, and then exactly the chains that stand must be in the bucket, whole.
+
+| In 2,000 schedules of `TestCopies` | |
+|---|--:|
+| A copy won a record with no operator | 570 |
+| A history granted after it had lost the record | 199 |
+| A record was taken over while another history ran | 330 |
+| An object was deleted on an operator's word | 625 |
+
+The seeds below are those of the drafts that found the bugs. Each bug is now [planted](../docs/mutants.md), unless no name is given.
+
+| Seed | Where | What |
+|---|---|---|
+| 360, forced | `shard.Start` | Shard 0 answered a new shard's joining, and lost that commit. Its recovery looks for unlisted shards by their records, but a shard wrote its first record only after it had joined. So the new shard served without a fence. It now writes first (`joinsUnannounced`). |
+| 4, copies | That fix | The twin that had lost shard 0 could now win shard 1, so that neither served. A new shard first waits until its shard 0 serves (`twinsShareShards`). |
+| 181, copies | That fix | A shard whose record was deleted before it had joined never came up, and so could not be told to take over. It now goes on to join. |
+| 248 and 1163, copies | Holder numbers | A cold start skipped the rest of its block of holder numbers only if it knew that it had been founded. A copy from just before that commit gave holder number 1 to a second host, whose fence would end the first one's holds. So did blank disks after the records were deleted. Asking whether a record had been prepared mended only the first case. Now every cold start skips, unless its claim of serials is the first that any history has made (`holdersOfAFounder`). |
+| 45, copies | `JudgeRecords` | After taking over a missing record, shard 0 served nobody until it had written. The write waits for every shard, and a blank shard waits to join shard 0. An accepted absence now counts as checked, like an accepted foreign record (`takeoverLeavesUnchecked`). |
+| none; by reading the last | `JudgeRecords` | The same deadlock in a healthy cluster with two buckets, after a power cut between the two writes of shard 0's first record. An unfounded shard 0 now waits for no other (`founderWaitsForOthers`). |
+| 68, copies | `AcceptLoss` | An operator was shown one history's findings, and the acceptance reached another, whose serials were lower. It deleted objects that nobody had been shown. The serial must now be from the shard's present block, so a change of leader in between means running the command again (`acceptsAnotherHistorys`). |
+
+Two weak spots were found by reading, and are not fixed:
+
+- A recovering shard 0 believes a 404 for the record of the shard after the last on its list. If that shard's joining was lost, and it is also down
+  for the whole recovery, then it is left out of the rounds. A running shard lists itself again within a second. The simulated store does not lie there.
+- If old disks win a record with no recovery, they may delete the parent of a link that they have forgotten, as the guarantees say. Nothing then tells the child's shard, which grants on that chain until some recovery repeats the link's pin.
+
 ## What it leaves out
 
 `arbiter.Loop`, `store.Layers`, routing, the real engine and the SDK; filler, dry runs, presigning and
-`ListHolds`; the engine's `Trouble`; disks that lose commits unasked. Two thousand schedules run 86% of the
+`ListHolds`; the engine's `Trouble`, and how it notices a cold start; the scrub, full buckets, and claims that are deleted. Two thousand schedules run 86% of the
 statements of `catalog`, `arbiter`, `shard` and `collector`.

@@ -25,14 +25,18 @@ type object struct {
 type bucket struct {
 	w       *world
 	objects *btree.BTreeG[object]
-	stuck   []ids.Layer // every DELETE of these fails
-	blocks  []uint32    // of holder numbers
-	records [maxShards + 1]string
-	claimed [maxShards + 1]uint64 // the last block of serials
+	stuck   []ids.Layer           // every DELETE of these fails
+	blocks  []uint32              // of holder numbers
+	stale   *btree.BTreeG[object] // as they were at some earlier listing
+	lied    bool                  // it has denied an object that it has
+
+	count   int // of the buckets that have records
+	records [maxShards + 1][maxBuckets]string
+	claimed map[blockClaim]bool
 }
 
 func newBucket(w *world) *bucket {
-	return &bucket{w: w, objects: btree.NewBTreeGOptions(func(a, b object) bool {
+	return &bucket{w: w, count: 1, claimed: map[blockClaim]bool{}, objects: btree.NewBTreeGOptions(func(a, b object) bool {
 		return cmp.Or(cmp.Compare(a.ID.Shard, b.ID.Shard), cmp.Compare(a.spread, b.spread), cmp.Compare(a.ID.Serial, b.ID.Serial)) < 0
 	}, btree.Options{NoLocks: true})}
 }
@@ -85,53 +89,14 @@ func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _
 	return block, nil
 }
 
-func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
-	founded := b.records[shard] != ""
-	if b.w.sleep(b.w.stall()); b.fails() {
-		return false, errStore
-	}
-	return founded, nil
-}
-
-func (b *bucket) Generation() int { return 0 }
-
-// ClaimSerials may claim a block although it fails.
-func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
-	b.w.sleep(b.w.delay())
-	block := max(b.claimed[shard]+1, lowest)
-	b.claimed[shard] = block
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return 0, errStore
-	}
-	return block, nil
-}
-
-func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
-	value := b.records[shard]
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return nil, errStore
-	}
-	return []store.Record{{Data: []byte(value), Version: value}}, nil
-}
-
-// WriteRecords may write although it fails.
-func (b *bucket) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) error {
-	b.w.sleep(b.w.delay())
-	if b.records[shard] != read[0].Version {
-		return errStore
-	}
-	b.records[shard] = string(data)
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return errStore
-	}
-	return nil
-}
-
 func (b *bucket) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
-	return b.Verify(ctx, layers)
+	verdicts, err := b.Verify(ctx, layers)
+	for _, l := range layers {
+		if verdicts[l.ID] && b.denies(layerDenied) {
+			verdicts[l.ID] = false
+		}
+	}
+	return verdicts, err
 }
 
 func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.Listing {
@@ -160,7 +125,7 @@ func (b *bucket) Verify(_ context.Context, layers []catalog.Layer) (verdicts cat
 }
 
 func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
-	exists := b.has(id)
+	exists := b.has(id) && !b.denies(layerDenied)
 	if b.w.sleep(b.w.delay()); b.fails() {
 		return false, errStore
 	}
@@ -171,7 +136,8 @@ func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
 // the DELETEs of the old nodes have landed or died.
 type deleter struct {
 	*bucket
-	from *replica
+	from    *replica
+	cluster *cluster
 }
 
 // Delete fails key by key. A key that fails may be deleted all the same, at
@@ -183,6 +149,9 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 	}
 	for _, d := range doomed {
 		w.logf("DELETE %v", d.Layer())
+		if w.referee != nil {
+			w.referee.deleteSent(b.cluster, d.Layer())
+		}
 		if w.oracle.deleteSent(d.Layer()); w.historian != nil {
 			w.historian.deleteSent(d.Layer())
 		}
@@ -217,11 +186,24 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 	return gone, err
 }
 
+// listable returns the objects as they are, or as they were a while ago.
+func (b *bucket) listable() *btree.BTreeG[object] {
+	w := b.w
+	if !w.chance(w.faults.StaleListing) {
+		return b.objects
+	}
+	if b.stale == nil || w.rand.IntN(20*ids.Spreads) == 0 {
+		b.stale = b.objects.Copy()
+	}
+	w.reachIf(b.stale.Len() != b.objects.Len(), listingStale)
+	return b.stale
+}
+
 // List waits and fails less often than the other calls, because a pass makes
 // one for each spread.
 func (b *bucket) List(_ context.Context, after ids.Layer, spread int) (listed []store.Listed, more bool, err error) {
 	w, limit := b.w, b.w.mix.Sizes.Batch
-	b.objects.Ascend(object{spread: spread, Listed: store.Listed{ID: ids.Layer{Shard: after.Shard, Serial: after.Serial + 1}}}, func(o object) bool {
+	b.listable().Ascend(object{spread: spread, Listed: store.Listed{ID: ids.Layer{Shard: after.Shard, Serial: after.Serial + 1}}}, func(o object) bool {
 		if o.ID.Shard != after.Shard || o.spread != spread {
 			return false
 		}

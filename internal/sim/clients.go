@@ -54,21 +54,28 @@ func onLayer(f func(*world, *layer)) func(*world) {
 
 // found starts the repository, with no faults yet.
 func (w *world) found() {
-	w.logf("%+v", w.mix)
-	w.pace = w.mix.Pace
-	for range w.mix.Shards {
-		w.addShard()
-	}
+	w.begin()
 	for _, c := range w.shards {
 		for !c.leader().serving || !c.grants() {
 			w.sleep(maxHop)
+			if w.now > time.Hour {
+				w.breach("needs an operator: shard %d has not been founded", c.id)
+			}
 		}
 	}
-	for range w.mix.Hosts {
+	for len(w.oracle.holders) < w.mix.Hosts {
 		w.registerNew()
 	}
 	if w.mix.Template {
 		w.makeTemplate()
+	}
+}
+
+func (w *world) begin() {
+	w.logf("%+v", w.mix)
+	w.pace = w.mix.Pace
+	for range w.mix.Shards {
+		w.addShard()
 	}
 }
 
@@ -119,9 +126,18 @@ func (w *world) work() {
 	w.sleep(w.mix.Span)
 }
 
+// client starts one at the site of the client that calls it, or at any.
 func (w *world) client(after time.Duration, run func()) {
+	var at *site
+	if w.current != nil {
+		at = w.current.site
+	}
 	w.busy++
 	w.spawn("client", after, func() {
+		if at == nil && len(w.sites) > 0 && w.chance(0.5) {
+			at = oneOf(w, w.sites...)
+		}
+		w.current.site = at
 		run()
 		w.busy--
 	})
@@ -295,6 +311,9 @@ func (w *world) fenceOne() {
 // failover kills a leader, or leaves it running with no idea that it is deposed.
 func (w *world) failover() {
 	c := w.anyShard()
+	if c.off {
+		return
+	}
 	old := c.leader()
 	w.elect(c, oneOf(w, w.hop, w.stall, w.delay)())
 	old.replica.cutOff = w.chance(0.5)

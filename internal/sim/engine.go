@@ -17,22 +17,23 @@ var (
 
 // A version is a shard's rows after some commit. It never changes.
 type version struct {
-	rows  *btree.Map[string, []byte]
-	index int
-	era   uint64 // how many forced starts came before it
+	rows   *btree.Map[string, []byte]
+	index  int
+	era    uint64  // how many forced starts came before it
+	commit *commit // the last that wrote anything, if there is a referee
 }
 
 // A ledger is what the replicas of a shard agree on.
 type ledger struct {
 	version
 	guard     engine.Guard
-	coldStart uint64              // counts them, since a random value would not replay
-	committed func(keys []string) // if anyone watches
+	coldStart uint64                              // from a count, since a random value would not replay
+	committed func(before version, keys []string) // if anyone watches
 }
 
 func newLedger() ledger {
 	const degree = 6 // small nodes are cheap to copy
-	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}, coldStart: 1}
+	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}}
 }
 
 func (l *ledger) begin() uint64 {
@@ -40,12 +41,14 @@ func (l *ledger) begin() uint64 {
 	return l.guard.Epoch
 }
 
-func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
+func (l *ledger) apply(guard engine.Guard, batch *engine.Batch) error {
 	if guard != l.guard {
 		return engine.ErrStale
 	}
-	before := l.rows
-	l.version, l.guard.Seq = version{before.Copy(), l.index + 1, l.era}, guard.Seq+1
+	before := l.version
+	l.rows = before.rows.Copy()
+	l.index++
+	l.guard.Seq++
 	var keys []string
 	err := batch.Each(func(op engine.Op, key, value []byte) error {
 		switch keys = append(keys, string(key)); op {
@@ -57,7 +60,7 @@ func (l *ledger) commit(guard engine.Guard, batch *engine.Batch) error {
 		return nil
 	})
 	if l.committed != nil {
-		l.committed(keys)
+		l.committed(before, keys)
 	}
 	return err
 }
@@ -82,7 +85,7 @@ type replica struct {
 	off    bool          // a forced start has left it behind
 	landed time.Duration // when its last commit takes effect
 
-	coldStart uint64 // the ledger's, at its last Begin
+	epoch, coldStart uint64 // the ledger's, at its last Begin
 }
 
 func (r *replica) learn(v version) {
@@ -145,7 +148,8 @@ func (r *replica) Begin(context.Context) (uint64, error) {
 	}
 	r.learn(r.ledger.version)
 	r.coldStart = r.ledger.coldStart
-	return r.ledger.begin(), nil
+	r.epoch = r.ledger.begin()
+	return r.epoch, nil
 }
 
 func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
@@ -153,7 +157,7 @@ func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	var err error
 	var made version
 	land := func() {
-		if err = r.ledger.commit(guard, batch); err != nil {
+		if err = r.ledger.apply(guard, batch); err != nil {
 			w.reach(commitStale)
 		}
 		made = r.ledger.version

@@ -21,7 +21,7 @@ type errand struct {
 
 // once sends an errand, and returns the reason in the reply.
 func (w *world) once(e errand) api.Reason {
-	_, err := message[bool]{to: e.to, what: e.what, client: true, serve: func(n *node) (bool, error) {
+	_, err := message[bool]{to: e.to, site: w.current.site, what: e.what, client: true, serve: func(n *node) (bool, error) {
 		return true, e.serve(n, moment(w.step))
 	}}.send(w)
 	return api.ReasonOf(err)
@@ -75,6 +75,9 @@ func (w *world) fence(h *holder) errand {
 // end releases a hold, or deletes a snapshot.
 func (w *world) end(r *ref) errand {
 	w.oracle.endAsked(r)
+	if w.referee != nil {
+		w.referee.endAsked[r.name] = true
+	}
 	return errand{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
 			_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: r.name})
@@ -166,7 +169,7 @@ func (w *world) resumeCollector(shard ids.Shard) errand {
 func (w *world) check(shard ids.Shard) errand {
 	return errand{shard, saying("Check"), func(n *node, _ moment) error {
 		report, err := n.collector.Check(context.Background())
-		if report.GetProblemCount() > 0 {
+		if report.GetProblemCount() > 0 && !w.bucket.lied {
 			w.failf("alarm raised: Check found %q", report.Problems)
 		}
 		return err

@@ -14,7 +14,9 @@ import (
 // two spells of faults, so that some of their work meets a settled catalog.
 func (w *world) forced() {
 	w.mix.favourLosses(w)
-	w.historian, w.freshLoads = newHistorian(w), true
+	w.historian = newHistorian(w)
+	w.referee = newReferee(w)
+	w.freshLoads = true
 	if w.chance(0.6) {
 		w.baitTrap()
 	}
@@ -120,8 +122,10 @@ func (w *world) force(c *cluster, table byte) {
 		w.bucket.put(l, false) // a late upload of the wrong bytes, which the log may take for sealed
 	}
 	// The nodes that knew of a later era than the log's may all be gone.
-	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1}
-	c.ledger.coldStart++
+	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1, log.commit}
+	w.coldStarts++
+	c.ledger.coldStart = w.coldStarts
+	c.barred = w.referee.lacksRecord(c) && !w.operator.hasTakenOver(c)
 	c.ledger.begin()
 	for _, n := range c.nodes {
 		n.replica.off, n.replica.cutOff = true, true

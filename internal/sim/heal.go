@@ -87,7 +87,7 @@ func (w *world) calm() {
 }
 
 func (w *world) setClocks() {
-	for _, c := range w.shards {
+	for _, c := range w.histories {
 		c.skew = 0
 	}
 }
@@ -97,6 +97,10 @@ func (w *world) setClocks() {
 func (w *world) heal() {
 	w.calm()
 	w.onEachShard(w.resumeCollector)
+	w.clearDoubts()
+}
+
+func (w *world) clearDoubts() {
 	w.removeNames()
 
 	var doubts []errand

@@ -19,7 +19,6 @@ type historian struct {
 	parents      map[ids.Layer]ids.Layer
 	claims       []*claim
 	claimsByName map[string]*claim
-	hosts        map[uint32]string // by holder number
 	outcomes     map[*request]string
 	named        []catalog.Name
 
@@ -56,7 +55,7 @@ type claim struct {
 func newHistorian(w *world) *historian {
 	return &historian{
 		w: w, settled: true, parents: map[ids.Layer]ids.Layer{}, claimsByName: map[string]*claim{},
-		hosts: map[uint32]string{}, outcomes: map[*request]string{}, shaken: map[ids.Layer]bool{},
+		outcomes: map[*request]string{}, shaken: map[ids.Layer]bool{},
 	}
 }
 
@@ -156,7 +155,6 @@ func (h *historian) committed(c *cluster, keys []string) {
 			h.mustBeFree(id, "it is condemned or dropped")
 		}
 	})
-	each('i', func([]byte, uint64) { h.registered() })
 	if h.noteSettling(); h.settled && len(keys) > 0 {
 		h.checkNames()
 		h.checkFences()
@@ -178,13 +176,10 @@ func (h *historian) written(row *claim, head ids.Layer) {
 	case c == nil || row.stands || !c.stands:
 	case c.promised && !h.givenUp(c):
 		w.breach("reference lost: %s is gone, and nobody asked for that", c.name)
-	case !h.givenUp(c) && !w.operator.gaveUp(c.chain):
-		w.breach("dropped without acceptance: %s is gone, and no operator has given up a layer of its chain", c.name)
 	case c.promised && h.forcedAt[0] <= h.settledAt && slices.ContainsFunc(h.named, func(n catalog.Name) bool { return n.Snapshot.String() == c.name }):
 		w.breach("dangling name: %s is deleted, and has a name", c.name) // only one that shard 0 has got back could excuse that
 	default:
 		w.logf("%s ends", c.name)
-		w.reachIf(!h.givenUp(c), lossAccepted)
 		c.stands, c.promised = false, false
 	}
 }
@@ -234,19 +229,6 @@ func (h *historian) decided(r *request, outcome string, asked moment) {
 		h.w.breach("one token, two results: %v got %s, and then %s", r, earlier, outcome)
 	} else if !known && asked > slices.Max(h.forcedAt[:]) {
 		h.outcomes[r] = outcome
-	}
-}
-
-// registered requires that no two hosts ever get one number.
-func (h *historian) registered() {
-	holders, _ := h.view(0).Holders([]byte(h.states[0].Secret), "", ids.Holder{}, maxSteps)
-	for _, r := range holders {
-		if r.Host == "" {
-			continue // it was forgotten
-		} else if other := h.hosts[r.ID.Number]; other != "" && other != r.Host {
-			h.w.breach("reused ID: holder number %d was given to %s, and then to %s", r.ID.Number, other, r.Host)
-		}
-		h.hosts[r.ID.Number] = r.Host
 	}
 }
 

@@ -56,7 +56,7 @@ func (h *historian) countLosses(shard ids.Shard, was, is *catalog.View) {
 	w.reachIf(slices.ContainsFunc(h.fences, func(n uint32) bool { return !slices.Contains(is.Fenced(0, maxSteps), n) }), fenceLost)
 	w.reachIf(slices.ContainsFunc(h.named, h.dangles), nameDangled)
 	holders, _ := h.view(0).Holders(nil, "", ids.Holder{}, maxSteps)
-	w.reachIf(len(holders) < len(h.hosts), holderLost)
+	w.reachIf(len(holders) < len(w.referee.hosts), holderLost)
 	for _, c := range h.claims {
 		for _, id := range c.chain {
 			if c.stands && id.Shard == shard && c.chain[0].Shard != shard {
@@ -76,9 +76,6 @@ func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
 		w.logf("shard %d is unsettled: %v", shard, unsettled(now))
 		w.reachIf(h.forcedAt[shard] == 0, unsettledByOther)
 	}
-	w.reachIf(now.Losses.Missing > 0, layerMarked)
-	w.reachIf(now.Losses.Unaccounted > 0, objectUnaccounted)
-	w.reachIf(before.Ownership.Foreign && !now.Ownership.Foreign, recordTakenOver)
 	switch {
 	case now.Losses.Alarms > 0:
 		w.breach("alarm raised: shard %d is paused with %q", shard, now.WhyPaused())

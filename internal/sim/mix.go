@@ -34,6 +34,9 @@ type faults struct {
 	ReadWaits                float64
 	StoreFails, ShortListing float64
 	WildToken, GiveUp        float64
+
+	FalseNotFound, StaleListing float64
+	RecordLost                  float64 // its write fails, and may land later
 }
 
 const (
@@ -102,6 +105,14 @@ func (m *mix) favourLosses(w *world) {
 	m.Span = oneOf[time.Duration](w, 10, 20, 40) * time.Second
 	m.Pace = m.Span / oneOf[time.Duration](w, 4, 8, 16)
 	m.Weights["fork"], m.Weights["purge"], m.Weights["rename"] = oneOf(w, 10, 40), oneOf(w, 0, 5, 15), oneOf(w, 0, 5, 20)
+}
+
+// distrustStore adds the faults of a store that lies, and often a second bucket.
+func (m *mix) distrustStore(w *world) {
+	w.bucket.count = oneOf(w, 1, maxBuckets)
+	m.Faults.FalseNotFound = oneOf(w, 0, 0.05, 0.5)
+	m.Faults.StaleListing = oneOf(w, 0, 0.3, 1)
+	m.Faults.RecordLost = oneOf(w, 0, 0.1, 0.4)
 }
 
 func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }

@@ -16,6 +16,7 @@ var errNoReply = api.Errorf(api.Unavailable, "no reply")
 // arrives, whether or not the caller still waits.
 type message[R any] struct {
 	to     ids.Shard
+	site   *site // of the caller
 	what   func() string
 	serve  func(*node) (R, error)
 	client bool // it is from outside, and healing waits for it
@@ -57,7 +58,7 @@ func (m message[R]) deliver(w *world, late bool, done func(reply[R])) {
 	}
 	w.spawn("", delay, func() {
 		r := reply[R]{err: errNoReply}
-		if n := w.route(m.to); n != nil {
+		if n := w.route(m.site, m.to); n != nil {
 			w.current.name = n.name
 			m.log(w, "gets", nil)
 			if r.value, r.err = m.serve(n); r.err != nil {
@@ -93,8 +94,11 @@ func (m message[R]) log(w *world, verb string, err error) {
 }
 
 // route returns the node that a call reaches, or nil.
-func (w *world) route(to ids.Shard) *node {
-	c := w.shards[to]
+func (w *world) route(from *site, to ids.Shard) *node {
+	c := w.historyFor(from, to)
+	if c == nil {
+		return nil
+	}
 	n := c.leader()
 	if len(c.nodes) > 1 && (!n.serving || w.chance(w.faults.StaleRoute)) {
 		if old := lately(w, c.nodes[:len(c.nodes)-1]); old.serving && !old.stopped {
@@ -106,6 +110,19 @@ func (w *world) route(to ids.Shard) *node {
 		return nil
 	}
 	return n
+}
+
+// historyFor returns the history of a shard that a site's call goes to, or nil.
+func (w *world) historyFor(from *site, to ids.Shard) *cluster {
+	if from != nil && (!from.partial || from.shards[to] != nil) {
+		return from.shards[to]
+	}
+	for _, s := range w.sites {
+		if c := s.shards[to]; s.partial && c != nil && !c.off && w.chance(0.2) {
+			return c
+		}
+	}
+	return w.shards[to]
 }
 
 func shardOf(id string) ids.Shard {
@@ -132,7 +149,7 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 	if p.n.stopped {
 		return none, errNoReply
 	}
-	return message[R]{to: to, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
+	return message[R]{to: to, site: p.n.cluster.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
 }
 
 func (p peers) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {

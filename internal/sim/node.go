@@ -18,12 +18,22 @@ import (
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
-// A cluster is one shard, and the nodes that think they lead it.
+// A cluster is one history of a shard, and the nodes that think they lead it.
 type cluster struct {
 	id     ids.Shard
+	name   string
+	site   *site
+	off    bool
 	ledger ledger
 	skew   time.Duration // of the leader's wall clock
 	nodes  []*node       // the last is the one that should lead
+
+	// The referee needs these.
+	copied     bool   // it began with another history's rows
+	barred     bool   // it began under a foreign record, and has taken nothing over
+	safe       bool   // no other history may win its record
+	hopeless   bool   // it may never win the record
+	finalEpoch uint64 // the last that has sent a final record
 }
 
 // A node is one epoch of a shard: what package node puts together, with
@@ -58,18 +68,41 @@ type sleeper struct {
 }
 
 func (w *world) addShard() {
-	c := &cluster{id: ids.Shard(len(w.shards)), ledger: newLedger()}
-	if w.shards = append(w.shards, c); w.historian != nil {
-		c.ledger.committed = func(keys []string) { w.historian.committed(c, keys) }
-	}
+	c := w.newCluster(ids.Shard(len(w.shards)))
+	w.shards = append(w.shards, c)
 	w.elect(c, 0)
+}
+
+func (w *world) newCluster(id ids.Shard) *cluster {
+	c := &cluster{id: id, name: fmt.Sprint("shard", id), ledger: newLedger()}
+	w.coldStarts++
+	c.ledger.coldStart = w.coldStarts
+	c.ledger.committed = func(before version, keys []string) {
+		if w.referee != nil {
+			w.referee.committed(c, before, slices.Clone(keys))
+		}
+		if w.historian != nil {
+			w.historian.committed(c, keys)
+		}
+	}
+	w.histories = append(w.histories, c)
+	return c
+}
+
+// period is how often an idle shard writes its record. It is short, to save steps,
+// unless a shard must be sure to write several times while a copy waits.
+func (w *world) period() time.Duration {
+	if w.punctual {
+		return 3 * time.Second
+	}
+	return time.Second
 }
 
 func (c *cluster) leader() *node { return c.nodes[len(c.nodes)-1] }
 
 // elect has a new node lead after a while. It does not tell the old one.
 func (w *world) elect(c *cluster, after time.Duration) {
-	n := &node{w: w, name: fmt.Sprintf("shard%d.%d", c.id, len(c.nodes)), cluster: c, replica: replica{w: w, ledger: &c.ledger}}
+	n := &node{w: w, name: fmt.Sprintf("%s.%d", c.name, len(c.nodes)), cluster: c, replica: replica{w: w, ledger: &c.ledger}}
 	c.nodes = append(c.nodes, n)
 	w.spawn(n.name, after, func() {
 		if err := n.start(); err != nil {
@@ -87,12 +120,12 @@ func (n *node) start() (err error) {
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
 	n.owner = ownership.New(ownership.Options{
-		Shard: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
-		Period: time.Second, Epoch: n.name, EndEpoch: n.stop,
+		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
+		Period: w.period(), Epoch: n.name, EndEpoch: n.stop,
 	})
 	n.Announce = n.owner.EnsureRecord
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.cluster}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
@@ -111,7 +144,7 @@ func (n *node) start() (err error) {
 	w.logf("serves")
 	n.serving = true
 	chores := slices.Concat(n.Chores(w.mix.Sizes.Batch), n.collector.Chores())
-	if w.historian != nil { // or they would only poll
+	if w.referee != nil { // or they would only poll
 		chores = append(chores, n.settler.Chores()...)
 	}
 	for _, c := range n.owner.Chores() { // grants wait for these
@@ -144,9 +177,18 @@ func (n *node) stop(why error) {
 	if n.stopped = true; n.order != nil {
 		n.order.Abandon(arbiter.ErrEnded)
 	}
-	if n == n.cluster.leader() {
-		n.w.elect(n.cluster, n.w.stall())
+	if n == n.cluster.leader() && !n.cluster.off {
+		n.w.elect(n.cluster, n.w.stall()+n.cluster.backoff(n.w))
 	}
+}
+
+// backoff keeps a shard that cannot start from using up the schedule's steps.
+func (c *cluster) backoff(w *world) time.Duration {
+	const tries = 8
+	if len(c.nodes) < tries || slices.ContainsFunc(c.nodes[len(c.nodes)-tries:], func(n *node) bool { return n.serving }) {
+		return 0
+	}
+	return w.pace / 2
 }
 
 func (n *node) Wall() time.Time { return dawn.Add(n.w.now + n.cluster.skew) }
@@ -241,6 +283,9 @@ func (n *node) repeat(c chore.Chore) {
 
 // prompt reports whether a chore's next rest keeps its real length.
 func (n *node) prompt(c chore.Chore, err error) bool {
+	if n.w.punctual && c.Name == "write the ownership record" {
+		return true
+	}
 	return err == nil && n.w.freshLoads && c.Name == "compare loads"
 }
 

@@ -38,6 +38,15 @@ func (o *operator) gaveUp(chain []ids.Layer) bool {
 	return false
 }
 
+func (o *operator) hasTakenOver(c *cluster) bool {
+	for t := range o.takenOver {
+		if t.by == c {
+			return true
+		}
+	}
+	return false
+}
+
 // takeOver is the second half of force-start. It reports whether the shard owns its
 // records, so that it will need no takeover.
 func (w *world) takeOver(shard ids.Shard) (owns bool) {
@@ -58,6 +67,7 @@ func (w *world) takeOver(shard ids.Shard) (owns bool) {
 		for bucket, value := range req.Records {
 			w.operator.takenOver[takeover{n.cluster, bucket, value}] = true
 		}
+		n.cluster.barred = false
 		_, err := n.owner.TakeOver(context.Background(), req)
 		return err
 	}})

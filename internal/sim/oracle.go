@@ -187,6 +187,9 @@ func (o *oracle) deleteConfirmed(id ids.Layer) {
 
 // alarm takes a shard's alarm, which only an intruder may set off.
 func (o *oracle) alarm(shard ids.Shard, why string) {
+	if o.w.bucket.lied {
+		return // it must end by itself once the store tells the truth
+	}
 	if l := o.robbed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
 		o.w.failf("alarm raised: shard %d is paused with %q", shard, why)
 	}

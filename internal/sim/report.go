@@ -64,6 +64,27 @@ const (
 	layerMarked
 	objectUnaccounted
 	lossAccepted
+
+	startedCold
+	stoppedCleanly
+	layerDenied
+	recordDenied
+	alarmEnded
+	listingStale
+	recordLandedLate
+	recordsDiffer
+
+	twinFounded
+	copyOfOneShard
+	originalDown
+	majorityBlank
+	allDisksBlank
+	recordDeleted
+	foreignNoticed
+	copyWon
+	grantedByLoser
+	takenFromTheLiving
+	unaccountedDeleted
 	pathCount
 )
 
@@ -122,6 +143,27 @@ var pathNames = [pathCount]string{
 	layerMarked:          "a recovery marked a layer as missing",
 	objectUnaccounted:    "an object was unaccounted for",
 	lossAccepted:         "a reference was dropped on an operator's word",
+
+	startedCold:      "a shard started cold",
+	stoppedCleanly:   "a shard wrote a final record",
+	layerDenied:      "the store denied a layer that it had",
+	recordDenied:     "the store denied a record that it had",
+	alarmEnded:       "an alarm ended",
+	listingStale:     "a listing was stale",
+	recordLandedLate: "a record landed after its write had failed",
+	recordsDiffer:    "a record reached only one of two buckets",
+
+	twinFounded:        "two clusters were founded together",
+	copyOfOneShard:     "a copy of one shard ran among the original's others",
+	originalDown:       "a copy waited while one of the original's shards was down",
+	majorityBlank:      "a majority of disks was blank",
+	allDisksBlank:      "all disks were blank",
+	recordDeleted:      "somebody deleted a record",
+	foreignNoticed:     "a shard read a foreign record",
+	copyWon:            "a copy won a record with no operator",
+	grantedByLoser:     "a history granted after it had lost the record",
+	takenFromTheLiving: "a record was taken over while another history ran",
+	unaccountedDeleted: "an object was deleted on an operator's word",
 }
 
 // Paths counts the schedules that reached each rare path.

@@ -50,6 +50,7 @@ func (e *events) Pop() any {
 type task struct {
 	name   string
 	work   func()
+	site   *site // where its calls go, if it is a client
 	turn   *turn // shared by tasks that may hold one lock while they read
 	resume func()
 	yield  func(struct{}) bool
@@ -83,6 +84,7 @@ func (s *scheduler) spawn(name string, d time.Duration, work func()) {
 		}
 		t := s.idle[len(s.idle)-1]
 		s.idle, t.name, t.work, t.turn = s.idle[:len(s.idle)-1], name, work, nil
+		t.site = nil
 		t.resume()
 	})
 }

@@ -11,7 +11,9 @@
 // the oracle judges each reply and each DELETE (oracle.go). Then the faults
 // end, and the garbage must go. Then, as a rule, everything is dropped, and
 // nothing may be left (heal.go). Schedules with forced starts have a script
-// (force.go) and a judge (historian.go) of their own.
+// (force.go) and a judge (historian.go) of their own. Wherever shards start
+// cold (restarts.go) or have several histories (copies.go), the referee also
+// requires proof for each deletion (referee.go).
 package sim
 
 import (
@@ -41,7 +43,11 @@ var (
 	// Linked schedules are ordinary ones that all favour links.
 	Linked = Family{(*world).linked, rootForwarded, fencesCopied}
 	// Forced schedules also take shards back to earlier commits.
-	Forced = Family{(*world).forced, linkHoldLost, pathCount}
+	Forced = Family{(*world).forced, linkHoldLost, startedCold}
+	// Restarts are ordinary schedules with cold starts, a store that lies, and no operator.
+	Restarts = Family{(*world).restarts, startedCold, twinFounded}
+	// Copies run several histories of a shard, side by side or one after another.
+	Copies = Family{(*world).copies, twinFounded, pathCount}
 )
 
 // Run runs the schedule of a seed.
@@ -60,12 +66,16 @@ type world struct {
 	mix    mix
 	faults faults // none, at the start and at the end
 
-	shards   []*cluster
-	bucket   *bucket
-	oracle   *oracle
-	operator *operator
+	shards     []*cluster // the original's, or those that took their place
+	histories  []*cluster // all that there have been
+	sites      []*site    // beside the original's
+	coldStarts uint64
+	bucket     *bucket
+	oracle     *oracle
+	operator   *operator
 
 	historian *historian // only where starts are forced
+	referee   *referee   // only where shards start cold
 	trap      trap
 	misled    bool // commits were lost, so the oracle is only the clients' memory
 
@@ -76,6 +86,7 @@ type world struct {
 	lastDue    time.Duration // when the longest delay so far ends
 	pace       time.Duration // how far a chore's rest may be stretched
 	freshLoads bool          // but not that of comparing loads, so shards go on forwarding
+	punctual   bool          // nor that of writing the record
 	reached    Paths
 	tracing    bool
 	trace      []string

@@ -35,6 +35,8 @@ func defaultSchedules() uint64 {
 func TestSchedules(t *testing.T)    { try(t, Ordinary) }
 func TestLinkRaces(t *testing.T)    { try(t, Linked) }
 func TestForcedStarts(t *testing.T) { try(t, Forced) }
+func TestRestarts(t *testing.T)     { try(t, Restarts) }
+func TestCopies(t *testing.T)       { try(t, Copies) }
 
 func try(t *testing.T, f Family) {
 	if *onlySeed != 0 {
@@ -86,8 +88,8 @@ func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for seed := range uint64(20) {
-		f := []Family{Ordinary, Forced}[seed/10]
+	for seed := range uint64(40) {
+		f := []Family{Ordinary, Forced, Restarts, Copies}[seed/10]
 		plain, first, second := f.Run(seed), f.Trace(seed), f.Trace(seed)
 		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
 			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)

@@ -104,7 +104,7 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 			return answer, err
 		}
 		w.spring(from.cluster, n.cluster)
-		if n = w.route(to); n == nil {
+		if n = w.route(nil, to); n == nil {
 			return none, errNoReply
 		}
 		return serve(n)

@@ -1,0 +1,323 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A site is a set of machines whose shards call each other. The original's is nil.
+type site struct {
+	shards [maxShards]*cluster
+	// A partial site has one shard, which takes the original's others for its own.
+	// Their calls reach it now and then.
+	partial bool
+}
+
+// copies is the script of a repository whose shards have several histories. Clients
+// use any of them, so the oracle is only their memory, and the referee judges.
+func (w *world) copies() {
+	w.referee = newReferee(w)
+	w.misled = true
+	w.freshLoads = true
+	w.mix.favourLosses(w)
+	w.mix.distrustStore(w)
+	w.mix.Joins = false
+	w.mix.Weights["register"] = 4
+	oneOf(w, (*world).twins, (*world).besideOriginal, (*world).rivals, (*world).rivals, (*world).rivals)(w)
+	w.calm()
+	w.bucket.stuck = nil
+	w.eventually(w.unawareLoser)
+	w.keepOriginal()
+}
+
+// twins founds two clusters on one bucket. One must get every shard, with no operator.
+// Sometimes the second is a copy that was taken while the first was being founded.
+func (w *world) twins() {
+	w.begin()
+	w.faults = oneOf(w, faults{}, w.mix.Faults)
+	twin := &site{}
+	copied := w.chance(0.5)
+	if copied {
+		w.sleep(w.upTo(8 * maxHop))
+	}
+	for _, c := range w.shards {
+		from := newLedger().version
+		if copied {
+			from = c.ledger.version
+		}
+		w.startCopy(c, twin, from, w.upTo(2*maxHop))
+	}
+	w.reach(twinFounded)
+	w.sleep(maxSlow)
+	w.faults = faults{}
+	if copied {
+		for _, s := range []*site{nil, twin} {
+			w.current.site = s
+			w.registerNew()
+		}
+		w.current.site = nil
+		return
+	}
+	w.eventually(func() string {
+		lost := func(c *cluster) bool { return !c.grants() }
+		if slices.ContainsFunc(w.shards, lost) && slices.ContainsFunc(twin.shards[:len(w.shards)], lost) {
+			return "needs an operator: neither twin has all the shards"
+		}
+		return ""
+	})
+}
+
+// besideOriginal runs copies beside a cluster that is well, so none may ever write
+// a record. One of the original's shards may be down meanwhile, if others run.
+func (w *world) besideOriginal() {
+	w.punctual = true
+	w.mix.Faults = faults{}
+	w.mix.Weights["failover"] = 0
+	w.found()
+	for _, c := range w.shards {
+		c.safe = true
+	}
+	w.client(0, w.work)
+	w.sleep(w.upTo(w.mix.Span))
+	place := &site{partial: w.chance(0.3)}
+	originals := slices.Clone(w.shards)
+	w.rand.Shuffle(len(originals), func(i, j int) { originals[i], originals[j] = originals[j], originals[i] })
+	if place.partial {
+		originals = originals[:1]
+	}
+	down := len(originals) > 1 && w.chance(0.6)
+	if down {
+		w.turnOff(originals[0])
+		w.reach(originalDown)
+	}
+	for _, c := range originals {
+		w.startCopy(c, place, c.ledger.version, 0).hopeless = true
+		w.sleep(oneOf(w, 0, w.upTo(5*w.period())))
+	}
+	w.sleep(6 * w.period())
+	for _, c := range originals {
+		w.turnOff(place.shards[c.id])
+	}
+	if down {
+		originals[0].off = false
+		w.cutPower(originals[0])
+		w.elect(originals[0], 0)
+	}
+	w.punctual = false
+}
+
+// rivals has copies and old disks start, stop and take over, in any order.
+func (w *world) rivals() {
+	w.found()
+	events := []func(){w.runCopy, w.runCopy, w.replaceDisks, w.restartSome, w.loseRecord}
+	for range 1 + w.rand.IntN(2) {
+		w.client(w.upTo(w.mix.Span), oneOf(w, w.runCopy, w.runCopy, w.replaceDisks))
+		for range w.rand.IntN(3) {
+			w.client(w.upTo(w.mix.Span), oneOf(w, events...))
+		}
+		for range w.rand.IntN(4) {
+			w.client(w.upTo(w.mix.Span), w.meddle)
+		}
+		w.work()
+	}
+}
+
+// runCopy starts a copy of one shard or of all, beside the original.
+func (w *world) runCopy() {
+	place := &site{partial: w.chance(0.5)}
+	originals := w.shards
+	if place.partial {
+		originals = []*cluster{w.anyShard()}
+	}
+	w.reachIf(place.partial && len(w.shards) > 1, copyOfOneShard)
+	age := oneOf(w, 1, 1, 10, 100)
+	stops := w.chance(0.2)
+	for _, c := range originals {
+		if stops {
+			w.writeFinalRecord(c)
+		}
+		w.startCopy(c, place, w.olderLog(c, age), w.stall())
+		if stops {
+			w.cutPower(c)
+		}
+	}
+	w.current.site = place
+	w.purge()
+	w.sleep(w.upTo(w.mix.Span / 2))
+	w.meddle()
+}
+
+// replaceDisks puts old or blank disks in the place of one shard's, or of all. The
+// engine knows that the shard has gone back only if a minority still has a log.
+func (w *world) replaceDisks() {
+	age := oneOf(w, 1, 10, 100, maxSteps)
+	blank := w.chance(0.15)
+	noticed := !blank && w.chance(0.4)
+	for _, old := range oneOf(w, slices.Clone(w.shards), []*cluster{w.anyShard()}) {
+		log := w.olderLog(old, age)
+		if blank {
+			log = newLedger().version
+			w.reach(allDisksBlank)
+		}
+		if noticed {
+			log.era++
+			w.reach(majorityBlank)
+		}
+		w.turnOff(old)
+		w.shards[old.id] = w.startCopy(old, nil, log, w.stall())
+	}
+	w.current.site = nil
+	w.sleep(w.upTo(maxSlow))
+	w.meddle()
+}
+
+// olderLog returns the rows of fewer than so many commits ago.
+func (w *world) olderLog(c *cluster, commits int) version {
+	log := c.ledger.commit
+	if log == nil {
+		return c.ledger.version
+	}
+	for range w.rand.IntN(min(commits, log.depth+1)) {
+		log = log.parent
+	}
+	return log.version
+}
+
+// startCopy starts another history of a shard, cold.
+func (w *world) startCopy(original *cluster, at *site, log version, after time.Duration) *cluster {
+	c := w.newCluster(original.id)
+	c.name = fmt.Sprintf("copy%d-%d", len(w.histories), c.id)
+	c.site = at
+	c.copied = log.commit != nil
+	c.ledger.version = log
+	if at != nil {
+		if !slices.Contains(w.sites, at) {
+			w.sites = append(w.sites, at)
+		}
+		at.shards[c.id] = c
+	}
+	if w.chance(0.3) {
+		c.skew = w.skew(false)
+	}
+	c.barred = w.referee.lacksRecord(c)
+	for t := range w.operator.takenOver { // its rows may have accepted these
+		if t.by == original {
+			w.operator.takenOver[takeover{c, t.bucket, t.value}] = true
+			c.barred = false
+		}
+	}
+	w.logf("%s starts from commit %d of %s, which is at %d", c.name, log.index, original.name, original.ledger.index)
+	w.elect(c, after)
+	return c
+}
+
+func (w *world) turnOff(c *cluster) {
+	c.off = true
+	c.ledger.begin()
+	for _, n := range c.nodes {
+		n.replica.off = true
+		n.replica.cutOff = true
+		n.stop(errors.New("turned off"))
+	}
+}
+
+func (w *world) hasRival(c *cluster) bool {
+	return slices.ContainsFunc(w.histories, func(other *cluster) bool { return other.id == c.id && other != c && !other.off })
+}
+
+// loseRecord is somebody who deletes a record from a bucket.
+func (w *world) loseRecord() {
+	shard := w.anyShard().id
+	bucket := w.rand.IntN(w.bucket.count)
+	w.logf("somebody deletes the record of shard %d from bucket %d", shard, bucket)
+	w.bucket.records[shard][bucket] = ""
+	w.reach(recordDeleted)
+	for _, c := range w.histories {
+		c.barred = c.barred && c.id != shard // a catalog that never had one may found the shard again
+	}
+}
+
+// meddle is an operator who follows the runbook at one site, but turns nothing off.
+func (w *world) meddle() {
+	for range 1 + w.rand.IntN(6) {
+		for shard := range ids.Shard(len(w.shards)) {
+			if w.takeOver(shard) {
+				w.acceptLoss(shard)
+				w.once(w.resumeCollector(shard))
+			}
+		}
+		w.sleep(w.upTo(w.mix.Span / 3))
+	}
+}
+
+// unawareLoser names a running history that has lost the record, and has not stopped granting.
+func (w *world) unawareLoser() string {
+	for _, c := range w.histories {
+		if !c.off && c.leader().serving && c.grants() && w.referee.lacksRecord(c) && !c.state().Recovery.Unsettled() {
+			return fmt.Sprintf("granting without the record: %s has not noticed that it is foreign", c.name)
+		}
+	}
+	return ""
+}
+
+// keepOriginal turns off all other sites, and follows the runbook of a forced start on
+// every shard. Whatever has happened, what then stands must be whole, and the rest must go.
+func (w *world) keepOriginal() {
+	w.logf("the operator keeps one cluster")
+	for _, c := range w.histories {
+		if !slices.Contains(w.shards, c) {
+			w.turnOff(c)
+		}
+	}
+	w.sites = nil
+	w.current.site = nil
+	for _, c := range w.shards {
+		c.ledger.era += maxSteps // above any that its rows have entered
+		w.cutPower(c)
+	}
+	w.pace = maxSlow
+	w.eventually(func() string {
+		for _, c := range w.shards {
+			state := c.state()
+			if n := c.leader(); !n.serving || state.Recovery.Unsettled() || state.Losses.Missing+state.Losses.Alarms > 0 {
+				w.takeOverAll()
+				w.acceptAll()
+				return fmt.Sprintf("no progress: shard %d has not recovered", c.id)
+			}
+		}
+		return ""
+	})
+	w.onEachShard(w.resumeCollector)
+	w.eventually(func() string {
+		w.acceptAll()
+		return w.mismatch()
+	})
+	w.eventually(w.needsOperator)
+}
+
+// mismatch compares the objects with the chains of the references that have rows.
+func (w *world) mismatch() string {
+	kept := map[ids.Layer]bool{}
+	for _, c := range w.shards {
+		for _, head := range heads(c) {
+			for _, id := range w.referee.chain(head) {
+				kept[id] = true
+				state := stateIn(w.shards[id.Shard].ledger.view(id.Shard), id)
+				if state >= catalog.Condemned || state == catalog.Sealed && !w.bucket.intact(id) {
+					w.breach("settled broken: a reference to %v stands, but %v is gone", head, id)
+				}
+			}
+		}
+	}
+	for _, o := range w.bucket.objects.Items() {
+		if !kept[o.ID] {
+			return fmt.Sprintf("leak: nothing keeps %v, and it is not deleted", o.ID)
+		}
+	}
+	return ""
+}
