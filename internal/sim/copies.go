@@ -38,6 +38,7 @@ func (w *world) copies() {
 // twins founds two clusters on one bucket. One must get every shard, with no operator.
 // Sometimes the second is a copy that was taken while the first was being founded.
 func (w *world) twins() {
+	w.freshLoads = false // nothing is forwarded here
 	w.begin()
 	w.faults = oneOf(w, faults{}, w.mix.Faults)
 	twin := &site{}

@@ -70,6 +70,9 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 	w := b.w
 	value := string(data)
 	for i, old := range read {
+		if i > 0 && b.n.stopped {
+			return errStore
+		}
 		if w.referee != nil {
 			w.referee.recordSent(b.n, i, old.Version, value)
 		}

@@ -254,7 +254,8 @@ func (r *referee) registered(v *catalog.View) {
 	}
 }
 
-// stateWritten requires that a recovery looks for its layers only after it has written its record (I15).
+// stateWritten requires that a recovery looks for its layers only after it has written
+// its record (I15), and ends only when none is missing (I13).
 func (r *referee) stateWritten(c *cluster, before, now catalog.State) {
 	w := r.w
 	w.reachIf(now.Ownership.Foreign, foreignNoticed)
@@ -263,6 +264,9 @@ func (r *referee) stateWritten(c *cluster, before, now catalog.State) {
 	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
 	if now.Ownership.Foreign && c.safe {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
+	}
+	if before.Recovery.UnderWay() && !now.Recovery.UnderWay() && now.Losses.Missing > 0 {
+		w.breach("resumed without acceptance: %s has missing layers", c.name)
 	}
 	if before.Recovery.Walked() || !now.Recovery.Walked() {
 		return
