@@ -121,6 +121,17 @@ func (d *Draft) Seal(ctx context.Context) error {
 	return err
 }
 
+// Open returns the Draft's own hold as a Hold, from which the whole chain can be
+// read once it is sealed. From then on release the Hold, which ends both.
+func (d *Draft) Open(ctx context.Context) (*Hold, error) {
+	h, err := d.c.OpenHold(ctx, d.ID())
+	if err != nil {
+		return nil, err
+	}
+	h.note = d.note
+	return h, nil
+}
+
 // Publish uploads the layers and makes a snapshot of them. The Draft still has
 // to be released.
 //

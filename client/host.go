@@ -23,6 +23,9 @@ type Host struct {
 // ID returns the holder's ID.
 func (h *Host) ID() string { return h.id }
 
+// Client returns the Client through which the Host works.
+func (h *Host) Client() *Client { return h.c }
+
 // Pin protects a snapshot's chain until the Hold is released, even if the
 // snapshot is deleted. It takes an ID or a name. After an error there is
 // nothing to release.

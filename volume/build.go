@@ -1,0 +1,95 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/overlay"
+)
+
+// errNoRoomForIndex refuses a chain that no reader could open.
+var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
+
+// A parent is the chain on which a checkpoint's layer will lie. It has the same
+// files as the first layers of the volume's base, as many as covers says: it is
+// the base itself, or a merged copy of the base as it was earlier.
+type parent struct {
+	chain  *chain
+	covers int
+}
+
+// uploadOn makes and stores the layer that turns a parent's files into a view's.
+func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*chain, error) {
+	base, err := v.base.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	below, err := p.chain.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	difference := difference{view: view, base: base, parent: below, covers: p.covers}
+	inputs, data := difference.inputs(ctx)
+	return v.m.store(ctx, newLayer{
+		relative: p.chain,
+		above:    p.chain.depth(),
+		sizes:    view.Sizes(),
+		data:     data,
+		memory:   v.m.memory.checkpoints,
+		build: func(b layer.Builder) (*layer.Object, error) {
+			b.Parent = below
+			object, err := b.Build(ctx, inputs...)
+			if err != nil {
+				return nil, err
+			}
+			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > layer.DefaultIndexBudget {
+				return nil, errNoRoomForIndex
+			}
+			return object, v.overlay.Check()
+		},
+	})
+}
+
+// A newLayer describes the layer of a checkpoint or of a merge.
+type newLayer struct {
+	// The layer lies on the first layers of relative, as many as above says.
+	relative *chain
+	above    int
+	sizes    map[string]int64 // of the new chain's files
+	data     int64            // about how many bytes it is made from
+	memory   pool
+	build    func(layer.Builder) (*layer.Object, error)
+}
+
+// store builds a layer, adds it to the catalog, and puts it in the store and the
+// cache. It returns the new chain, which is not sealed yet and must be released.
+func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
+	release, err := l.memory.take(ctx, buildMemory(l.data))
+	if err != nil {
+		return nil, fmt.Errorf("waiting for memory: %w", err)
+	}
+	defer release()
+	scratch := &scratch{disk: m.disk}
+	defer scratch.close()
+	object, err := l.build(layer.Builder{NewScratch: scratch.add, Workers: buildWorkers(l.data)})
+	if err != nil {
+		return nil, err
+	}
+	source, err := client.Split(ctx, object.Kind, object, object.Size)
+	if err != nil {
+		return nil, err
+	}
+	below := l.relative.record.Layers[:l.above]
+	c, err := m.holds.addLayer(ctx, below, source, l.sizes)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.draft.Seal(ctx); err != nil {
+		c.Release()
+		return nil, err
+	}
+	c.seed(ctx, l.relative, object)
+	return c, nil
+}

@@ -1,0 +1,205 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// A chain is a stack of layers under one hold, which ends when its last user
+// releases it. It is a layer.Source and an overlay.Base. It asks for its URLs and
+// its indexes only when they are needed, so adopting one takes no request.
+type chain struct {
+	holds  *holds
+	record chainRecord
+	users  atomic.Int64
+
+	// inherited is closed once draft and hold say what became of the chain's hold.
+	inherited chan struct{}
+	draft     *client.Draft // the hold as AddLayers granted it, or nil
+	hold      atomic.Pointer[client.Hold]
+	holding   turn // for changing hold, and for draftLost
+	draftLost bool
+
+	opened  atomic.Pointer[cache.Chain]
+	opening turn
+}
+
+// newChain returns a chain with one user, which is of no use before inherit.
+func (h *holds) newChain(record chainRecord) *chain {
+	c := &chain{holds: h, record: record, inherited: make(chan struct{}), holding: newTurn(), opening: newTurn()}
+	c.users.Store(1)
+	return c
+}
+
+// inherit gives the chain its hold. One that has neither a Hold nor a Draft is pinned again.
+func (c *chain) inherit(k client.Kept) {
+	c.draft = k.Draft
+	c.hold.Store(k.Hold)
+	close(c.inherited)
+}
+
+func (c *chain) head() string { return headOf(c.record.Layers) }
+
+func (c *chain) depth() int { return len(c.record.Layers) }
+
+// Retain adds a user. The caller must be one already.
+func (c *chain) Retain() { c.users.Add(1) }
+
+// Release drops a user. Every record that names the chain counts as one.
+func (c *chain) Release() {
+	if c.users.Add(-1) == 0 && c.record.Owner != "" {
+		c.holds.release(c)
+	}
+}
+
+func (c *chain) endHold(ctx context.Context) error {
+	if err := await(ctx, c.inherited); err != nil {
+		return err
+	}
+	if err := c.holding.take(ctx); err != nil {
+		return err
+	}
+	defer c.holding.give()
+	if hold := c.hold.Load(); hold != nil {
+		return hold.Release(ctx)
+	}
+	if c.draft != nil && !c.draftLost {
+		return c.draft.Release(ctx)
+	}
+	return nil
+}
+
+// reader returns a hold to read from, other than one that the caller has found
+// ended. A hold that an operator or a restore of the catalog has taken away is
+// replaced, which works as long as the layers are there and the host is not fenced.
+func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, error) {
+	if hold := c.hold.Load(); hold != nil && hold != ended {
+		return hold, nil
+	}
+	if err := await(ctx, c.inherited); err != nil {
+		return nil, err
+	}
+	if err := c.holding.take(ctx); err != nil {
+		return nil, err
+	}
+	defer c.holding.give()
+	hold := c.hold.Load()
+	switch {
+	case c.users.Load() == 0:
+		return nil, client.ErrReleased // the cache is still reading ahead
+	case hold != nil && hold != ended:
+		return hold, nil
+	case hold != nil:
+		_ = hold.Release(ctx) // this takes it out of the journal
+		c.hold.Store(nil)
+		c.draftLost = true
+	}
+	hold, err := c.newReader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.hold.Store(hold)
+	return hold, nil
+}
+
+func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
+	if c.draft != nil && !c.draftLost {
+		hold, err := c.draft.Open(ctx)
+		if !errors.Is(err, client.ErrReleased) {
+			return hold, err
+		}
+		_ = c.draft.Release(ctx) // this takes it out of the journal
+		c.draftLost = true
+	}
+	host, err := c.holds.journalled(ctx, c.record.Owner)
+	if err != nil {
+		return nil, err
+	}
+	hold, err := host.PinLayer(ctx, c.head())
+	if err != nil && !api.ReasonOf(err).Retryable() {
+		return nil, explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
+	}
+	return hold, err
+}
+
+// Chain is that of layer.Source.
+func (c *chain) Chain() []*api.Layer { return c.record.Layers }
+
+// ReadRange is that of layer.Source.
+func (c *chain) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	var ended *client.Hold
+	for {
+		hold, err := c.reader(ctx, ended)
+		if err != nil {
+			return err
+		}
+		err = hold.ReadRange(ctx, i, p, offset)
+		if !errors.Is(err, client.ErrReleased) {
+			return err
+		}
+		ended = hold
+	}
+}
+
+// open returns the chain as the cache reads it, or nil if it has no layers.
+func (c *chain) open(ctx context.Context) (*cache.Chain, error) {
+	if opened := c.opened.Load(); opened != nil || c.depth() == 0 {
+		return opened, nil
+	}
+	if err := c.opening.take(ctx); err != nil {
+		return nil, err
+	}
+	defer c.opening.give()
+	if opened := c.opened.Load(); opened != nil {
+		return opened, nil
+	}
+	opened, err := c.holds.cache.OpenChain(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	c.opened.Store(opened)
+	return opened, nil
+}
+
+// indexes returns the chain's indexes, or nil if it has no layers.
+func (c *chain) indexes(ctx context.Context) (*layer.Chain, error) {
+	opened, err := c.open(ctx)
+	if opened == nil {
+		return nil, err
+	}
+	return opened.Layers(), nil
+}
+
+// seed gives the cache the chain's last layer, which this host has built, and opens
+// the chain with no request. The other layers are the first ones of relative. If that
+// fails, the chain is fetched like any other.
+func (c *chain) seed(ctx context.Context, relative *chain, object *layer.Object) {
+	opened := relative.opened.Load()
+	if opened == nil {
+		c.holds.cache.Seed(c.record.Layers[c.depth()-1], object)
+		return
+	}
+	extended, err := opened.Extend(ctx, c, object)
+	if err == nil {
+		c.opened.Store(extended)
+	}
+}
+
+// Sizes is that of overlay.Base.
+func (c *chain) Sizes() map[string]int64 { return c.record.Sizes }
+
+// ReadAt is that of overlay.Base.
+func (c *chain) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	opened, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	return opened.ReadAt(ctx, name, p, offset)
+}

@@ -1,0 +1,207 @@
+package volume
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/overlay"
+)
+
+// A Manager's directory has:
+//
+//	holds               the SDK's journal, in which each hold has an owner
+//	ids                 the first ID that has not been claimed
+//	images/ID/record    an imageRecord
+//	volumes/ID/record   a volumeRecord
+//	volumes/ID/N/       generation N of the volume's overlay
+//	scratch/            layers that are being built, in files with no name
+//
+// A volume or an image exists exactly while its record does, and a hold is kept
+// exactly while a record names its owner. So a hold is taken before the record
+// that names it is written, and released after that record is replaced.
+const (
+	imagesDir  = "images"
+	volumesDir = "volumes"
+	scratchDir = "scratch"
+	recordFile = "record"
+	idsFile    = "ids"
+)
+
+// A chainRecord has all that is needed to serve a chain's cached bytes with no catalog.
+type chainRecord struct {
+	Owner  string           `json:"owner,omitempty"` // of its hold, in the journal
+	Layers []*api.Layer     `json:"layers,omitempty"`
+	Sizes  map[string]int64 `json:"sizes,omitempty"` // of its files
+}
+
+type imageRecord struct {
+	Boot  string      `json:"boot"`
+	File  string      `json:"file"`
+	Size  int64       `json:"size"`
+	Chain chainRecord `json:"chain"`
+}
+
+// A position is a chain, and the last generation of the overlay that it includes.
+type position struct {
+	Chain      chainRecord `json:"chain"`
+	Generation uint64      `json:"generation"`
+}
+
+type volumeRecord struct {
+	Boot     string   `json:"boot"`
+	Name     string   `json:"name"`
+	Image    uint64   `json:"image,omitempty"`
+	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
+	Base     position `json:"base"`
+	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
+	Next *position `json:"next,omitempty"`
+}
+
+// idsPerClaim is how many IDs one synced write of idsFile is good for.
+const idsPerClaim = 256
+
+// disk is a Manager's directory.
+type disk struct {
+	dir   string
+	fault overlay.Fault
+
+	mu        sync.Mutex
+	nextID    uint64
+	unclaimed uint64
+}
+
+func openDisk(dir string, fault overlay.Fault) (*disk, error) {
+	d := &disk{dir: dir, fault: fault, nextID: 1}
+	if err := os.RemoveAll(filepath.Join(dir, scratchDir)); err != nil {
+		return nil, err
+	}
+	for _, name := range []string{imagesDir, volumesDir} {
+		if err := os.MkdirAll(filepath.Join(dir, name), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	text, err := os.ReadFile(filepath.Join(dir, idsFile))
+	if err == nil {
+		d.nextID, err = strconv.ParseUint(string(text), 10, 64)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading %s: %w", filepath.Join(dir, idsFile), err)
+	}
+	return d, nil
+}
+
+// create makes the directory of a new volume or image, and returns its ID.
+func (d *disk) create(kind string) (uint64, error) {
+	if err := d.fault("make a directory"); err != nil {
+		return 0, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.nextID >= d.unclaimed {
+		unclaimed := d.nextID + idsPerClaim
+		if err := dirs.WriteFile(filepath.Join(d.dir, idsFile), strconv.AppendUint(nil, unclaimed, 10)); err != nil {
+			return 0, err
+		}
+		d.unclaimed = unclaimed
+	}
+	id := d.nextID
+	d.nextID++
+	return id, os.Mkdir(d.path(kind, id), 0o700)
+}
+
+func (d *disk) path(kind string, id uint64) string {
+	return filepath.Join(d.dir, kind, strconv.FormatUint(id, 10))
+}
+
+// list returns the IDs of all volumes or images.
+func (d *disk) list(kind string) ([]uint64, error) {
+	entries, err := os.ReadDir(filepath.Join(d.dir, kind))
+	var ids []uint64
+	for _, entry := range entries {
+		id, err := strconv.ParseUint(entry.Name(), 10, 64)
+		if err == nil {
+			ids = append(ids, id)
+			d.nextID = max(d.nextID, id+1) // in case somebody has removed idsFile
+		}
+	}
+	return ids, err
+}
+
+func (d *disk) read(kind string, id uint64, record any) error {
+	text, err := os.ReadFile(filepath.Join(d.path(kind, id), recordFile))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, record)
+}
+
+// write replaces a record in one step. It does not sync, because nothing that a
+// record describes is used after a reboot.
+func (d *disk) write(kind string, id uint64, record any) error {
+	if err := d.fault("write a record"); err != nil {
+		return err
+	}
+	text, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(d.path(kind, id), recordFile)
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// remove ends a volume or an image. It works on a full disk.
+func (d *disk) remove(kind string, id uint64) error {
+	if err := d.fault("remove a record"); err != nil {
+		return err
+	}
+	err := os.Remove(filepath.Join(d.path(kind, id), recordFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if d.fault("remove a directory") == nil {
+		_ = os.RemoveAll(d.path(kind, id)) // the next Manager removes what is left
+	}
+	return nil
+}
+
+// scratch is the temporary files of one layer.
+type scratch struct {
+	disk  *disk
+	files []*os.File
+}
+
+// add is a layer.Builder's NewScratch.
+func (s *scratch) add() (layer.Scratch, error) {
+	if err := s.disk.fault("make a scratch file"); err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(s.disk.dir, scratchDir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, "")
+	if err != nil {
+		return nil, err
+	}
+	s.files = append(s.files, file)
+	return file, os.Remove(file.Name())
+}
+
+// close does not wait, because freeing a file's pages takes a while.
+func (s *scratch) close() {
+	for _, file := range s.files {
+		go file.Close()
+	}
+}

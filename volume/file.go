@@ -1,0 +1,122 @@
+package volume
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// A File is a file of a Volume, by its name. Once that is removed, its methods
+// fail with fs.ErrNotExist. A full disk makes a change fail with syscall.ENOSPC.
+type File struct {
+	v    *Volume
+	name string
+}
+
+// File returns the file of that name, or nil.
+func (v *Volume) File(name string) *File {
+	view, err := v.view()
+	if err != nil {
+		return nil
+	}
+	defer view.Release()
+	if _, exists := view.Size(name); !exists {
+		return nil
+	}
+	return &File{v, name}
+}
+
+// Files returns all files, Tidemark's own too, sorted by name.
+func (v *Volume) Files() []*File {
+	view, err := v.view()
+	if err != nil {
+		return nil
+	}
+	defer view.Release()
+	var files []*File
+	for _, name := range slices.Sorted(maps.Keys(view.Sizes())) {
+		files = append(files, &File{v, name})
+	}
+	return files
+}
+
+// CreateFile makes an empty file, or fails with fs.ErrExist.
+func (v *Volume) CreateFile(name string) (*File, error) {
+	if v.broken != nil {
+		return nil, v.broken
+	}
+	if err := v.overlay.Create(name); err != nil {
+		return nil, err
+	}
+	return &File{v, name}, nil
+}
+
+// RemoveFile removes a file, or fails with fs.ErrNotExist.
+func (v *Volume) RemoveFile(name string) error {
+	if v.broken != nil {
+		return v.broken
+	}
+	return v.overlay.Remove(name)
+}
+
+// Name returns the file's name.
+func (f *File) Name() string { return f.name }
+
+// Size returns the file's size, or 0 if the file or its volume is gone.
+func (f *File) Size() int64 {
+	view, err := f.v.view()
+	if err != nil {
+		return 0
+	}
+	defer view.Release()
+	size, _ := view.Size(f.name)
+	return size
+}
+
+// ReadAt is as in io.ReaderAt. It waits through faults of the store until ctx ends.
+func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	view, err := f.v.view()
+	if err != nil {
+		return 0, err
+	}
+	defer view.Release()
+	return view.ReadAt(ctx, f.name, p, offset)
+}
+
+// Local returns the descriptor of a local file that has all of a range, at the same
+// offset, so that the caller can splice from it. It is valid until release is called.
+// If there is no such file, ok is false, and the caller must use ReadAt.
+func (f *File) Local(offset, length int64) (fd int, release func(), ok bool) {
+	view, err := f.v.view()
+	if err != nil {
+		return 0, nil, false
+	}
+	fd, ok = view.Local(f.name, offset, length)
+	if !ok {
+		view.Release()
+		return 0, nil, false
+	}
+	return fd, view.Release, true
+}
+
+// WriteAt is as in io.WriterAt. The bytes have reached a local file when it returns.
+// It waits for the store only if it covers part of a block that is not cached.
+func (f *File) WriteAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if err := f.v.overlay.WriteAt(ctx, f.name, p, offset); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Truncate sets the file's size. What it cuts off reads as zeros if the file grows again.
+func (f *File) Truncate(size int64) error { return f.v.overlay.Truncate(f.name, size) }
+
+// PunchHole makes a range read as zeros. It does not change the file's size.
+func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
+	return f.v.overlay.PunchHole(ctx, f.name, offset, length)
+}
+
+// Sync reports whether the local disk has lost any write. It neither uploads nor
+// flushes: every write already outlives the process, and only a checkpoint outlives
+// the machine, whose volumes are not used again after a reboot.
+func (f *File) Sync() error { return f.v.overlay.Check() }

@@ -1,0 +1,223 @@
+package volume
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// recoveryRound bounds one round of asking about an earlier Manager's holds. The
+// answers are handed out after each, so a shard that is down delays only its own.
+const recoveryRound = 2 * time.Second
+
+// holds makes a Manager's chains, and journals their holds so that none is leaked.
+type holds struct {
+	host  *client.Host
+	cache *cache.Cache
+	tasks *tasks
+	log   *slog.Logger
+
+	journal     *client.Journal
+	journalOpen chan struct{} // closed once journal is set
+
+	mu        sync.Mutex
+	problem   error                      // why the journal cannot be opened or recovered
+	releasing map[chan struct{}]struct{} // each is closed when its release has ended
+}
+
+func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
+	return &holds{
+		host: host, cache: cache, tasks: tasks, log: log,
+		journalOpen: make(chan struct{}),
+		releasing:   map[chan struct{}]struct{}{},
+	}
+}
+
+// recover opens the journal, gives the adopted chains their holds, and releases all
+// others. It goes on until that is done, or the Manager is closed.
+func (h *holds) recover(path string, adopted map[string]*chain) {
+	ctx := h.tasks.ctx
+	var pause backoff.Backoff
+	found := map[string]bool{}
+	for {
+		kept, err := h.recoverSome(ctx, path, adopted)
+		for _, k := range kept {
+			switch {
+			case k.Lost:
+			case found[k.Owner]:
+				h.releaseSecond(k)
+			default:
+				found[k.Owner] = true
+				adopted[k.Owner].inherit(k)
+			}
+		}
+		h.mu.Lock()
+		h.problem = err
+		h.mu.Unlock()
+		if err == nil {
+			break
+		}
+		if pause.Wait(ctx) != nil {
+			return
+		}
+		h.log.Warn("the holds of the volumes are not recovered yet", "error", err)
+	}
+	for owner, c := range adopted {
+		if !found[owner] {
+			c.inherit(client.Kept{Lost: true})
+		}
+	}
+}
+
+func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string]*chain) ([]client.Kept, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryRound)
+	defer cancel()
+	if h.journal == nil {
+		journal, err := h.host.Client().OpenJournal(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		h.journal = journal
+		close(h.journalOpen)
+	}
+	return h.journal.Recover(ctx, func(owner string) bool { return adopted[owner] != nil })
+}
+
+// releaseSecond ends a hold whose chain has another, as when it was being pinned again.
+func (h *holds) releaseSecond(k client.Kept) {
+	c := h.newChain(chainRecord{Owner: k.Owner})
+	c.inherit(k)
+	c.Release()
+}
+
+func (h *holds) recoveryProblem() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.problem
+}
+
+// journalled returns the host, with its requests journalled for an owner.
+func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, error) {
+	if err := await(ctx, h.journalOpen); err != nil {
+		return nil, fmt.Errorf("%w: the journal of holds is not open: %w", api.Unavailable, errors.Join(err, h.recoveryProblem()))
+	}
+	return h.host.Journalled(h.journal, owner), nil
+}
+
+// pin holds a snapshot's chain and opens it. It also returns the snapshot's ID.
+func (h *holds) pin(ctx context.Context, snapshot string) (*chain, string, error) {
+	ctx, cancel := within(ctx, h.tasks.ctx)
+	defer cancel()
+	owner := rand.Text()
+	host, err := h.journalled(ctx, owner)
+	if err != nil {
+		return nil, "", err
+	}
+	hold, err := host.Pin(ctx, snapshot)
+	if err != nil {
+		return nil, "", err
+	}
+	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Sizes: map[string]int64{}})
+	c.inherit(client.Kept{Hold: hold})
+	opened, err := c.open(ctx)
+	if err != nil {
+		c.Release()
+		return nil, "", err
+	}
+	for _, image := range opened.Layers().Images() {
+		c.record.Sizes[image.Name] = image.Size
+	}
+	return c, hold.Snapshot(), nil
+}
+
+// addLayer begins a chain that has one layer above some others, and files of these sizes.
+func (h *holds) addLayer(ctx context.Context, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
+	owner := rand.Text()
+	host, err := h.journalled(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := host.AddLayers(ctx, headOf(below), source)
+	if err != nil {
+		return nil, err
+	}
+	c := h.newChain(chainRecord{Owner: owner, Layers: slices.Concat(below, withoutURLs(draft.Layers())), Sizes: sizes})
+	c.inherit(client.Kept{Draft: draft})
+	return c, nil
+}
+
+// empty returns a chain of no layers.
+func (h *holds) empty() *chain {
+	c := h.newChain(chainRecord{})
+	c.inherit(client.Kept{})
+	return c
+}
+
+// withoutURLs copies layers, so that no record has a credential.
+func withoutURLs(layers []*api.Layer) []*api.Layer {
+	copies := make([]*api.Layer, len(layers))
+	for i, l := range layers {
+		copies[i] = &api.Layer{Id: l.Id, Parent: l.Parent, Spec: l.Spec, Key: l.Key}
+	}
+	return copies
+}
+
+// headOf returns the ID of the last layer, or "" if there is none.
+func headOf(layers []*api.Layer) string {
+	if len(layers) == 0 {
+		return ""
+	}
+	return layers[len(layers)-1].Id
+}
+
+// release ends a chain's hold in the background. If the Manager is closed first,
+// the next one finds that no record names the hold.
+func (h *holds) release(c *chain) {
+	done := make(chan struct{})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	started := h.tasks.start(func() {
+		err := c.endHold(h.tasks.ctx)
+		if err != nil && h.tasks.ctx.Err() == nil {
+			h.log.Warn("a hold was not released", "layer", c.head(), "error", err)
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.releasing, done)
+		close(done)
+	})
+	if started {
+		h.releasing[done] = struct{}{}
+	}
+}
+
+// awaitReleases waits for the releases that have begun.
+func (h *holds) awaitReleases(ctx context.Context) error {
+	h.mu.Lock()
+	releasing := maps.Clone(h.releasing)
+	h.mu.Unlock()
+	for done := range releasing {
+		if err := await(ctx, done); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *holds) close() error {
+	if !isClosed(h.journalOpen) {
+		return nil
+	}
+	return h.journal.Close()
+}

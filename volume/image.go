@@ -1,0 +1,143 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// An Image is a memory file as it was when a volume was opened. It never changes,
+// and keeps its own chain and hold whatever its volumes checkpoint and merge,
+// because a VM that maps it may read any page again at any time. All volumes that
+// were opened from one head share it.
+type Image struct {
+	m     *Manager
+	id    uint64
+	file  string
+	size  int64
+	chain *chain
+
+	users int // guarded by the Manager's mu
+}
+
+// ID identifies the Image across restarts. No other Image or Volume ever has it.
+func (i *Image) ID() uint64 { return i.id }
+
+// Name returns the name of the file.
+func (i *Image) Name() string { return i.file }
+
+// Size returns the size of the file.
+func (i *Image) Size() int64 { return i.size }
+
+// Head returns the ID of the last layer of the Image's chain. It is empty if the
+// volume was made by Create, and then the Image is all zeros.
+func (i *Image) Head() string { return i.chain.head() }
+
+// Chain returns the Image's chain, or nil if it has none or that cannot be opened.
+// After a restart it may have to wait for the store.
+func (i *Image) Chain() *cache.Chain {
+	opened, _ := i.chain.open(i.m.tasks.ctx) // ReadAt reports the error
+	return opened
+}
+
+// ReadAt is as in io.ReaderAt. It waits through faults of the store until ctx ends.
+func (i *Image) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("%w: a negative offset", syscall.EINVAL)
+	}
+	n := int(max(0, min(int64(len(p)), i.size-offset)))
+	if n == 0 || i.chain.depth() == 0 {
+		clear(p[:n])
+	} else if err := i.chain.ReadAt(ctx, i.file, p[:n], offset); err != nil {
+		return 0, err
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// Retain keeps the Image and its hold until Release, even if its volumes are
+// closed. The caller must know that the Image is still in use.
+func (i *Image) Retain() {
+	i.m.mu.Lock()
+	defer i.m.mu.Unlock()
+	i.users++
+}
+
+// Release undoes one Retain.
+func (i *Image) Release() {
+	m := i.m
+	m.mu.Lock()
+	i.users--
+	last := i.users == 0 && m.images[i.id] == i
+	if last {
+		delete(m.images, i.id)
+	}
+	m.mu.Unlock()
+	if !last || !m.tasks.begin() {
+		return
+	}
+	defer m.tasks.end()
+	if err := m.disk.remove(imagesDir, i.id); err != nil {
+		// The next Manager finds that nobody uses it.
+		m.log.Warn("the record of a memory image was not removed", "image", i.id, "error", err)
+	}
+	i.chain.Release()
+}
+
+// Image returns the Image with this ID, or nil.
+func (m *Manager) Image(id uint64) *Image {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.images[id]
+}
+
+// Images returns all Images, sorted by ID.
+func (m *Manager) Images() []*Image {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.SortedFunc(maps.Values(m.images), func(a, b *Image) int { return cmp.Compare(a.id, b.id) })
+}
+
+// retainImage returns the Image of a file of a chain, and makes it if no other volume has.
+func (m *Manager) retainImage(c *chain, file string, size int64) (*Image, error) {
+	m.makingImage.Lock()
+	defer m.makingImage.Unlock()
+	if shared := m.retainSharedImage(c.head(), file); shared != nil {
+		return shared, nil
+	}
+	id, err := m.disk.create(imagesDir)
+	if err != nil {
+		return nil, err
+	}
+	err = m.disk.write(imagesDir, id, imageRecord{Boot: m.options.BootID, File: file, Size: size, Chain: c.record})
+	if err != nil {
+		_ = m.disk.remove(imagesDir, id) // it has no record, so the next Manager would
+		return nil, err
+	}
+	c.Retain()
+	image := &Image{m: m, id: id, file: file, size: size, chain: c, users: 1}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.images[id] = image
+	return image, nil
+}
+
+func (m *Manager) retainSharedImage(head, file string) *Image {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, image := range m.images {
+		if head != "" && image.Head() == head && image.file == file {
+			image.users++
+			return image
+		}
+	}
+	return nil
+}

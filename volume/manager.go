@@ -1,0 +1,213 @@
+// Package volume makes the files of a snapshot readable on demand and writable,
+// and publishes their state as new snapshots. docs/volumes.md says what it promises.
+//
+// A Volume is a held chain of layers below a writable overlay. A Manager keeps a
+// host's volumes in one directory, from which the next Manager adopts them however
+// the last one ended. The package knows nothing of FUSE or of virtual machines.
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/ledger"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
+	"github.com/tidemark/tidemark/volume/overlay"
+)
+
+var (
+	// ErrExists refuses a name that another volume has.
+	ErrExists = errors.New("a volume of that name exists")
+	// ErrClosed is the answer of a Volume, or a Manager, that has been closed.
+	ErrClosed = overlay.ErrClosed
+	// ErrDamaged is the state of a volume whose local files cannot be trusted.
+	ErrDamaged = overlay.ErrDamaged
+	// ErrRebooted is the state of a volume that had unsaved writes when the machine stopped.
+	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot")
+	// ErrFenced means that the host has been fenced, and so has lost its holds.
+	ErrFenced = errors.New("this host has been fenced, so its volumes can no longer be read or saved; stop its VMs")
+)
+
+// explain puts ErrFenced before a node's word for it.
+func explain(err error) error {
+	if errors.Is(err, api.HolderFenced) && !errors.Is(err, ErrFenced) {
+		return fmt.Errorf("%w: %w", ErrFenced, err)
+	}
+	return err
+}
+
+// DefaultMemoryBytes is the default of Options.MemoryBytes.
+const DefaultMemoryBytes = 512 << 20
+
+// Options configure a Manager. Dir, Host and Cache are required.
+type Options struct {
+	// Dir has the volumes' overlays and records, and the journal of their holds.
+	Dir   string
+	Host  *client.Host
+	Cache *cache.Cache
+	// MemoryBytes bounds what checkpoints and merges use together, by making
+	// them wait their turn. The Cache has bounds of its own.
+	MemoryBytes int64
+	// KeepImage, if set, is asked about each Image that an earlier Manager left.
+	// One that it keeps is adopted with one Retain, even if its volumes are gone.
+	KeepImage func(id uint64) bool
+	// BootID names this boot of the machine. The default is the kernel's name for it.
+	BootID string
+	Log    *slog.Logger
+
+	fault overlay.Fault // set by tests
+}
+
+// A Manager has the volumes of one host. It is safe for concurrent use.
+type Manager struct {
+	options Options
+	log     *slog.Logger
+	lock    *os.File
+	disk    *disk
+	holds   *holds
+	memory  *memory
+	tasks   *tasks
+
+	makingImage sync.Mutex // so that forks which are opened together share one Image
+
+	mu      sync.Mutex
+	volumes map[string]*Volume // nil for a name that is being opened
+	images  map[uint64]*Image
+}
+
+// NewManager adopts the volumes, images and holds that are in a directory. It waits
+// for neither the catalog nor the store, so what is cached can be read at once.
+func NewManager(ctx context.Context, o Options) (*Manager, error) {
+	o.BootID = cmp.Or(o.BootID, ledger.BootID())
+	if o.BootID == "" {
+		return nil, errors.New("the system has no boot ID, without which a reboot would go unnoticed")
+	}
+	if o.fault == nil {
+		o.fault = func(string) error { return nil }
+	}
+	lock, err := dirs.Lock(o.Dir, "another agent")
+	if err != nil {
+		return nil, err
+	}
+	m := &Manager{
+		options: o,
+		log:     cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		lock:    lock,
+		memory:  newMemory(cmp.Or(o.MemoryBytes, DefaultMemoryBytes)),
+		tasks:   newTasks(context.WithoutCancel(ctx)),
+		volumes: map[string]*Volume{},
+		images:  map[uint64]*Image{},
+	}
+	m.holds = newHolds(o.Host, o.Cache, m.tasks, m.log)
+	m.disk, err = openDisk(o.Dir, o.fault)
+	if err == nil {
+		err = m.adopt(filepath.Join(o.Dir, "holds"))
+	}
+	if err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+// OpenOptions describe a new volume.
+type OpenOptions struct {
+	// Memory names the file that will be mapped, if the volume has it. See Volume.Mapped.
+	Memory string
+}
+
+// Open makes a volume of a snapshot, which is given by its ID or its name. It
+// fetches the chain's indexes, and nothing else before it returns.
+func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
+	return m.add(name, func() (*Volume, error) {
+		base, id, err := m.holds.pin(ctx, snapshot)
+		if err != nil {
+			return nil, err
+		}
+		defer base.Release()
+		v, err := m.newVolume(volumeRecord{Name: name, Snapshot: id}, base, nil, o)
+		if err != nil {
+			return nil, err
+		}
+		v.prefetchSums(base)
+		return v, nil
+	})
+}
+
+// Create makes a volume of files that are all zeros. It needs no catalog.
+func (m *Manager) Create(_ context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
+	return m.add(name, func() (*Volume, error) {
+		return m.newVolume(volumeRecord{Name: name}, m.holds.empty(), sizes, o)
+	})
+}
+
+// add keeps a name free while a volume is made for it.
+func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume, error) {
+	if err := layer.CheckName(name); err != nil {
+		return nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	if !m.tasks.begin() {
+		return nil, ErrClosed
+	}
+	defer m.tasks.end()
+	m.mu.Lock()
+	_, taken := m.volumes[name]
+	if !taken {
+		m.volumes[name] = nil
+	}
+	m.mu.Unlock()
+	if taken {
+		return nil, fmt.Errorf("%s: %w", name, ErrExists)
+	}
+
+	v, err := makeVolume()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err != nil {
+		delete(m.volumes, name)
+		return nil, explain(err)
+	}
+	m.volumes[name] = v
+	return v, nil
+}
+
+// Volume returns the volume of that name, or nil.
+func (m *Manager) Volume(name string) *Volume {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.volumes[name]
+}
+
+// Volumes returns all volumes, sorted by name.
+func (m *Manager) Volumes() []*Volume {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	volumes := slices.DeleteFunc(slices.Collect(maps.Values(m.volumes)), func(v *Volume) bool { return v == nil })
+	slices.SortFunc(volumes, func(a, b *Volume) int { return strings.Compare(a.name, b.name) })
+	return volumes
+}
+
+// Close ends all work. It keeps the volumes and their holds for the next Manager.
+func (m *Manager) Close() error {
+	if !m.tasks.stop() {
+		return nil
+	}
+	for _, v := range m.Volumes() {
+		if v.overlay != nil {
+			v.overlay.Close()
+		}
+	}
+	return errors.Join(m.holds.close(), m.lock.Close())
+}

@@ -1,0 +1,157 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// maxDepth is the most layers that a repository allows in a chain.
+const maxDepth = 60
+
+// A merge replaces the top layers of a volume's base by one layer. Its result is
+// held and sealed, but is no snapshot: the next checkpoint takes it as its parent.
+// No record names its hold, so a merge that a restart interrupts is made again.
+//
+// The methods of Volume in this file are for the holder of its publishing turn.
+type merge struct {
+	covers int // the depth of the base when it began
+	cancel context.CancelFunc
+
+	done   chan struct{} // closed once merged and err are set
+	merged *chain        // nil if it failed, or the chain needed no merge
+	err    error
+}
+
+// startMerge merges the base if it needs that.
+func (v *Volume) startMerge(urgency layer.Urgency) {
+	base := v.base
+	ctx, cancel := context.WithCancel(v.ctx)
+	m := &merge{covers: base.depth(), cancel: cancel, done: make(chan struct{})}
+	v.merge = m
+	base.Retain()
+	started := v.m.tasks.start(func() {
+		defer close(m.done)
+		defer base.Release()
+		m.merged, m.err = v.m.merge(ctx, base, urgency)
+		if m.err != nil && ctx.Err() == nil {
+			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
+		}
+	})
+	if !started {
+		m.err = ErrClosed
+		close(m.done)
+	}
+}
+
+// merge returns a shorter chain with the same files, or nil if that is not worth making.
+func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency) (*chain, error) {
+	indexes, err := base.indexes(ctx)
+	if indexes == nil {
+		return nil, err
+	}
+	if _, worthwhile := layer.PlanMerge(indexes, 0, urgency); !worthwhile {
+		return nil, nil
+	}
+	from, worthwhile := layer.PlanMerge(indexes, base.sharedLayers(ctx), urgency)
+	if !worthwhile {
+		return nil, nil
+	}
+	var data int64
+	for _, usage := range indexes.Usage()[from:] {
+		data += usage.Visible
+	}
+	return m.store(ctx, newLayer{
+		relative: base,
+		above:    from,
+		sizes:    base.Sizes(),
+		data:     data,
+		memory:   m.memory.merges,
+		build:    func(b layer.Builder) (*layer.Object, error) { return b.Merge(ctx, indexes, from) },
+	})
+}
+
+// sharedLayers asks how many of the chain's first layers other snapshots use too.
+func (c *chain) sharedLayers(ctx context.Context) int { return 0 }
+
+// dropMerge cancels the merge, if there is one, and releases its result.
+func (v *Volume) dropMerge() {
+	m := v.merge
+	if m == nil {
+		return
+	}
+	v.merge = nil
+	m.cancel()
+	<-m.done
+	if m.merged != nil {
+		m.merged.Release()
+	}
+}
+
+// mergeInBackground starts a merge unless one is running, or waits to be used.
+func (v *Volume) mergeInBackground() {
+	if v.merge == nil || isClosed(v.merge.done) && v.merge.merged == nil {
+		v.dropMerge()
+		v.startMerge(layer.Background)
+	}
+}
+
+// chooseParent returns the merged chain if one is ready, and otherwise the base. It
+// waits for a merge only if the volume is leaving, or the chain has no room.
+func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (parent, error) {
+	switch {
+	case urgency == layer.Forced:
+		v.dropMerge() // it has not made enough room, or has not been of use yet
+		return v.mergeOrFail(ctx)
+	case v.base.depth() >= maxDepth:
+		return v.mergeOrFail(ctx)
+	case urgency == layer.Leaving:
+		// The checkpoint matters more than the merge, so it keeps half of its time.
+		ctx, cancel := withHalfTheTime(ctx)
+		defer cancel()
+		_ = v.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again
+	}
+	if m := v.merge; m != nil && isClosed(m.done) && m.merged != nil {
+		return parent{m.merged, m.covers}, nil
+	}
+	return parent{v.base, v.base.depth()}, nil
+}
+
+// mergeOrFail is the last resort, for a chain that cannot take another layer.
+func (v *Volume) mergeOrFail(ctx context.Context) (parent, error) {
+	if err := v.awaitMerge(ctx, layer.Forced); err != nil {
+		return parent{}, fmt.Errorf("merging the chain, which is full: %w", err)
+	}
+	if v.merge.merged == nil {
+		return parent{}, errors.New("the chain is full, and no merge can make room")
+	}
+	return parent{v.merge.merged, v.merge.covers}, nil
+}
+
+// awaitMerge waits for the merge that is running. If that yields nothing, it starts
+// another and waits for that one. If ctx ends first, the merge goes on, so a caller
+// who tries again does not start from the beginning.
+func (v *Volume) awaitMerge(ctx context.Context, urgency layer.Urgency) error {
+	if v.merge != nil {
+		if err := await(ctx, v.merge.done); err != nil || v.merge.merged != nil {
+			return err
+		}
+		v.dropMerge()
+	}
+	v.startMerge(urgency)
+	if err := await(ctx, v.merge.done); err != nil {
+		return err
+	}
+	return v.merge.err
+}
+
+func withHalfTheTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, time.Until(deadline)/2)
+}

@@ -1,0 +1,386 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	blockSize  = layer.BlockSize
+	headerSize = pageSize
+	dataSuffix = ".data"
+	mapSuffix  = ".map"
+)
+
+// A header is what a delta says about its file as a whole.
+type header struct {
+	Size int64
+	// Inherits is the least size that the file has had in this generation. Blocks
+	// that are not written read as zeros from there on, so that the bytes which
+	// a truncation cut off never come back.
+	Inherits int64
+	Removed  bool
+}
+
+// encode returns a checksum, the header, and the file's name after its length.
+func (h header) encode(name string) []byte {
+	body, _ := binary.Append(nil, binary.BigEndian, h) // a header has a fixed size
+	body = append(body, byte(len(name)))
+	body = append(body, name...)
+	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
+}
+
+func decodeHeader(p *page) (h header, name string, err error) {
+	body := p[crc32.Size:]
+	n, err := binary.Decode(body, binary.BigEndian, &h)
+	if err != nil {
+		return h, "", err
+	}
+	end := n + 1 + int(body[n])
+	if crc32.ChecksumIEEE(body[:end]) != binary.BigEndian.Uint32(p[:]) {
+		return h, "", errors.New("its header does not match its checksum")
+	}
+	return h, string(body[n+1 : end]), nil
+}
+
+// A delta is what one generation has changed in one file. On disk it is a sparse
+// data file, which has each written block at its own offset, and a map file,
+// which has the header and then the block map.
+//
+// Every change reaches the data file first, then the map file, and then memory.
+// So a process that dies has at worst left bytes to which nothing points.
+type delta struct {
+	name    string
+	data    *os.File
+	mapFile *os.File
+	fault   Fault
+
+	// changing is held through each change. Its holder may read header and blocks
+	// without mu, so readers never wait for the disk to take a write.
+	changing sync.Mutex
+	untidy   bool // there may be data or marked blocks past the file's end
+
+	mu     sync.RWMutex
+	header header
+	blocks blockMap
+}
+
+// createDelta makes the two files. The delta exists once its header is written.
+func createDelta(path, name string, h header, fault Fault) (*delta, error) {
+	if err := fault("create a delta"); err != nil {
+		return nil, err
+	}
+	d, err := openFiles(path, os.O_CREATE|os.O_TRUNC, fault)
+	if err != nil {
+		return nil, err
+	}
+	d.name = name
+	d.blocks = blockMap{}
+	err = d.data.Truncate(h.Size)
+	if err == nil {
+		err = d.setHeader(h)
+	}
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func openFiles(path string, flags int, fault Fault) (*delta, error) {
+	// Reading would otherwise dirty the inode after every write.
+	flags |= os.O_RDWR | unix.O_NOATIME
+	data, err := os.OpenFile(path+dataSuffix, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	mapFile, err := os.OpenFile(path+mapSuffix, flags, 0o600)
+	if err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return &delta{data: data, mapFile: mapFile, fault: fault}, nil
+}
+
+// loadDelta opens a delta that an earlier process made.
+func loadDelta(path string, fault Fault) (*delta, error) {
+	d, err := openFiles(path, 0, fault)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.load(); err != nil {
+		d.close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *delta) load() (err error) {
+	var first page
+	if _, err := d.mapFile.ReadAt(first[:], 0); err != nil && err != io.EOF {
+		return err
+	}
+	d.header, d.name, err = decodeHeader(&first)
+	if err != nil {
+		return err
+	}
+	info, err := d.data.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < d.header.Size {
+		return fmt.Errorf("its data has %d bytes, not %d", info.Size(), d.header.Size)
+	}
+	d.untidy = true
+	d.blocks, err = readBlockMap(d.mapFile)
+	return err
+}
+
+func (d *delta) close() {
+	d.data.Close()
+	d.mapFile.Close()
+}
+
+func (d *delta) currentHeader() header {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.header
+}
+
+func (d *delta) setHeader(h header) error {
+	if err := d.fault("write a header"); err != nil {
+		return err
+	}
+	if _, err := d.mapFile.WriteAt(h.encode(d.name), 0); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.header = h
+	return nil
+}
+
+// mark gives some blocks a Kind. It goes page by page, so that the map file and
+// memory agree wherever it fails.
+func (d *delta) mark(from, to int64, kind Kind) error {
+	for from < to {
+		present, end := d.blocks.run(from, to)
+		if present == kind {
+			from = end
+			continue
+		}
+		end = min(to, from-from%blocksPerPage+blocksPerPage)
+		edited, offset := d.blocks.edit(from, end, kind)
+		if err := d.fault("mark blocks"); err != nil {
+			return err
+		}
+		if _, err := d.mapFile.WriteAt(edited, headerSize+offset); err != nil {
+			return err
+		}
+		d.mu.Lock()
+		d.blocks.apply(edited, offset)
+		d.mu.Unlock()
+		from = end
+	}
+	return nil
+}
+
+// resize changes the file's size in one step, which is the write of the header.
+func (d *delta) resize(size int64, removed bool) error {
+	h := header{Size: size, Inherits: min(size, d.header.Inherits), Removed: removed}
+	if size > d.header.Size {
+		if err := d.tidy(); err != nil {
+			return err
+		}
+		if err := d.truncateData(size); err != nil {
+			return err
+		}
+		return d.setHeader(h)
+	}
+	if err := d.setHeader(h); err != nil {
+		return err
+	}
+	d.untidy = true
+	_ = d.tidy() // this only frees space; it is repeated before the file grows
+	return nil
+}
+
+// tidy forgets what is past the file's end.
+func (d *delta) tidy() error {
+	if !d.untidy {
+		return nil
+	}
+	if err := d.mark(layer.RoundUp(d.header.Size)/blockSize, d.blocks.end(), Inherited); err != nil {
+		return err
+	}
+	if err := d.truncateData(d.header.Size); err != nil {
+		return err
+	}
+	d.untidy = false
+	return nil
+}
+
+func (d *delta) truncateData(size int64) error {
+	if err := d.fault("truncate data"); err != nil {
+		return err
+	}
+	return d.data.Truncate(size)
+}
+
+func (d *delta) writeData(p []byte, offset int64) error {
+	if err := d.fault("write data"); err != nil {
+		return err
+	}
+	_, err := d.data.WriteAt(p, offset)
+	return err
+}
+
+// readData reads written blocks. The data file is as long as the file, so it
+// ends early only if a truncation has overtaken the read.
+func (d *delta) readData(p []byte, offset int64) error {
+	n, err := d.data.ReadAt(p, offset)
+	if err == io.EOF {
+		clear(p[n:])
+		return nil
+	}
+	return err
+}
+
+// A missingBlock error is the offset of a block that a change covers in part, and
+// whose other bytes have to be fetched from below. The change has not begun.
+type missingBlock int64
+
+func (missingBlock) Error() string { return "a block must be fetched first" }
+
+// fetched has whole blocks from below a delta, by their offset.
+type fetched map[int64][]byte
+
+// partialBlocks returns the present bytes of the blocks, at most two, that a range
+// covers in part and that are not written yet. Writing those first changes nothing
+// that can be read.
+func (d *delta) partialBlocks(from, to int64, below fetched) (fetched, error) {
+	var blocks fetched
+	for _, start := range []int64{layer.RoundDown(from), layer.RoundDown(to - 1)} {
+		end := min(start+blockSize, d.header.Size)
+		kind := d.blocks.kind(start / blockSize)
+		covered := from <= start && start+blockSize <= to
+		if covered || kind == Written {
+			continue
+		}
+		block := make([]byte, blockSize)
+		inherited := min(end, d.header.Inherits) - start
+		if kind == Inherited && inherited > 0 {
+			if below[start] == nil {
+				return nil, missingBlock(start)
+			}
+			copy(block, below[start][:inherited])
+		}
+		if blocks == nil {
+			blocks = fetched{}
+		}
+		blocks[start] = block
+	}
+	return blocks, nil
+}
+
+// write makes the file longer if need be, but only if it succeeds.
+func (d *delta) write(p []byte, offset int64, below fetched) error {
+	end := offset + int64(len(p))
+	partial, err := d.partialBlocks(offset, end, below)
+	if err != nil {
+		return err
+	}
+	size := d.header.Size
+	if end <= size {
+		return d.overwrite(p, offset, partial)
+	}
+	if err := d.resize(end, false); err != nil {
+		return err
+	}
+	if err := d.overwrite(p, offset, partial); err != nil {
+		return errors.Join(err, d.resize(size, false))
+	}
+	return nil
+}
+
+func (d *delta) overwrite(p []byte, offset int64, partial fetched) error {
+	for start, block := range partial {
+		if err := d.writeData(block[:min(blockSize, d.header.Size-start)], start); err != nil {
+			return err
+		}
+	}
+	if err := d.writeData(p, offset); err != nil {
+		return err
+	}
+	return d.mark(offset/blockSize, layer.RoundUp(offset+int64(len(p)))/blockSize, Written)
+}
+
+// punch makes a range read as zeros. It does not change the file's size.
+func (d *delta) punch(from, to int64, below fetched) error {
+	to = min(to, d.header.Size)
+	if from >= to {
+		return nil
+	}
+	if _, err := d.partialBlocks(from, to, below); err != nil {
+		return err
+	}
+	wholeFrom := min(to, layer.RoundUp(from))
+	wholeTo := max(wholeFrom, layer.RoundDown(to))
+	for _, edge := range [][2]int64{{from, wholeFrom}, {wholeTo, to}} {
+		if edge[0] == edge[1] {
+			continue
+		}
+		if err := d.write(make([]byte, edge[1]-edge[0]), edge[0], below); err != nil {
+			return err
+		}
+	}
+	if wholeFrom == wholeTo {
+		return nil
+	}
+	if err := d.mark(wholeFrom/blockSize, wholeTo/blockSize, Zeros); err != nil {
+		return err
+	}
+	// This only frees space, so a file system that cannot do it is no worse for that.
+	_ = unix.Fallocate(int(d.data.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, wholeFrom, wholeTo-wholeFrom)
+	return nil
+}
+
+// pieceAt returns the longest piece that starts at from, and ends by to.
+func (d *delta) pieceAt(from, to int64) Piece {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if from >= d.header.Size {
+		return Piece{From: from, To: to, Kind: Zeros}
+	}
+	to = min(to, d.header.Size)
+	kind, end := d.blocks.run(from/blockSize, layer.RoundUp(to)/blockSize)
+	piece := Piece{From: from, To: min(to, end*blockSize), Kind: kind, delta: d}
+	switch {
+	case kind != Inherited:
+	case from >= d.header.Inherits:
+		piece.Kind = Zeros
+	default:
+		piece.To = min(piece.To, d.header.Inherits)
+	}
+	return piece
+}
+
+// writebackError asks the kernel whether it has failed to write some of the delta
+// to the disk, in which case it may have dropped those bytes. It starts no write.
+func (d *delta) writebackError() error {
+	for _, file := range []*os.File{d.data, d.mapFile} {
+		err := unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+		if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// A generation is the changes between two freezes. It has a directory, named by
+// its number, from its first change on.
+type generation struct {
+	number uint64
+	dir    string
+	fault  Fault
+	views  atomic.Int64 // its files stay open while a View has it
+
+	creating sync.Mutex
+	nextFile int
+	deltas   atomic.Pointer[map[string]*delta] // replaced, never changed
+}
+
+func newGeneration(parent string, number uint64, fault Fault) *generation {
+	g := &generation{number: number, dir: filepath.Join(parent, strconv.FormatUint(number, 10)), fault: fault}
+	g.deltas.Store(&map[string]*delta{})
+	return g
+}
+
+func (g *generation) all() map[string]*delta { return *g.deltas.Load() }
+
+// deltaFor returns a file's delta, and makes one with this header if it has none.
+func (g *generation) deltaFor(name string, h header) (*delta, error) {
+	g.creating.Lock()
+	defer g.creating.Unlock()
+	if d := g.all()[name]; d != nil {
+		return d, nil
+	}
+	if err := g.fault("make a generation"); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(g.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	d, err := createDelta(filepath.Join(g.dir, strconv.Itoa(g.nextFile)), name, h, g.fault)
+	if err != nil {
+		return nil, err
+	}
+	g.nextFile++
+	deltas := maps.Clone(g.all())
+	deltas[name] = d
+	g.deltas.Store(&deltas)
+	return d, nil
+}
+
+// load opens the deltas that an earlier process made. It skips one whose map
+// file is empty, because its creation was cut short.
+func (g *generation) load() error {
+	entries, err := os.ReadDir(g.dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		stem, isMap := strings.CutSuffix(entry.Name(), mapSuffix)
+		if !isMap {
+			continue
+		}
+		number, err := strconv.Atoi(stem)
+		if err != nil {
+			return fmt.Errorf("%s has a file that is not Tidemark's: %w", g.dir, err)
+		}
+		g.nextFile = max(g.nextFile, number+1)
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		if info.Size() == 0 {
+			continue
+		}
+		d, err := loadDelta(filepath.Join(g.dir, stem), g.fault)
+		if err != nil {
+			return err
+		}
+		g.all()[d.name] = d // nobody reads the map yet
+	}
+	return nil
+}
+
+// listGenerations returns the numbers of the generations in a directory, in order.
+func listGenerations(dir string) ([]uint64, error) {
+	entries, err := os.ReadDir(dir)
+	var numbers []uint64
+	for _, entry := range entries {
+		number, err := strconv.ParseUint(entry.Name(), 10, 64)
+		if err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// loadGenerations returns the generations in a directory that come after a
+// number, oldest first, and removes the others.
+func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, error) {
+	numbers, err := listGenerations(dir)
+	if err != nil {
+		return nil, err
+	}
+	var generations []*generation
+	for _, number := range numbers {
+		g := newGeneration(dir, number, fault)
+		if number <= after {
+			g.remove()
+			continue
+		}
+		generations = append(generations, g)
+		if err := g.load(); err != nil {
+			for _, loaded := range generations {
+				loaded.close()
+			}
+			return nil, err
+		}
+	}
+	return generations, nil
+}
+
+// remove deletes the files of a generation that the base includes. Those who
+// have them open read on. What it leaves is removed by the next Open.
+func (g *generation) remove() {
+	if g.fault("remove a generation") == nil {
+		_ = os.RemoveAll(g.dir)
+	}
+}
+
+func (g *generation) close() {
+	for _, d := range g.all() {
+		d.close()
+	}
+}
+
+func (g *generation) release() {
+	if g.views.Add(-1) == 0 {
+		go g.close() // freeing the pages of a removed file takes a while
+	}
+}

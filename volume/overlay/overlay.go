@@ -1,0 +1,199 @@
+// Package overlay makes read-only files writable, by keeping the changes to them
+// in a local directory. It knows nothing of the catalog or the store.
+//
+// Changes go to the newest of a stack of generations. Freeze starts a new one, so
+// that the older ones can be read at leisure, and Rebase drops those that a new
+// base includes.
+//
+// A change has reached the kernel before its call returns, so it outlives the
+// process. Nothing is synced, so a directory must not be opened after a reboot.
+package overlay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+)
+
+var (
+	// ErrClosed is the answer to every call after Close.
+	ErrClosed = errors.New("the volume is closed")
+	// ErrDamaged means that the local disk has lost some of the changes.
+	ErrDamaged = errors.New("the volume's local files are damaged; close it, and open its last snapshot")
+)
+
+// A Base is the files below an Overlay. They never change.
+type Base interface {
+	// Sizes returns the size of each file, in a map that the caller must not change.
+	Sizes() map[string]int64
+	// ReadAt fills p from a range that lies within a file.
+	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
+	// Retain and Release count the Views that may read from the Base.
+	Retain()
+	Release()
+}
+
+// A Fault is called before each change to the disk, and prevents it by returning
+// an error. Tests use one to fill the disk, or to die, at every step.
+type Fault func(step string) error
+
+// An Overlay is safe for concurrent use. Its own methods for changing files go
+// to its newest generation.
+type Overlay struct {
+	Writer
+
+	dir   string
+	fault Fault
+
+	// freezing is shared by changes while they are made, so that each falls on
+	// one side of a freeze. Nobody waits for the base while holding it.
+	freezing sync.RWMutex
+
+	// checking is held by Check, because the kernel reports each failure only once.
+	checking sync.Mutex
+
+	mu      sync.RWMutex
+	current *View // nil once closed
+	damage  error
+}
+
+// Options say how far an Overlay's earlier life had come. Both numbers are 0 for a new one.
+type Options struct {
+	// Included is the last generation that the base includes.
+	Included uint64
+	// Frozen is the last generation that the caller may yet pass to Rebase. One with
+	// no changes leaves no trace in the directory, and its number must not be used again.
+	Frozen uint64
+	Fault  Fault
+}
+
+// Open takes up the changes in a directory, which must exist. They stay frozen,
+// below a new generation.
+func Open(dir string, base Base, options Options) (*Overlay, error) {
+	generations, err := loadGenerations(dir, options.Included, options.Fault)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	last := max(options.Included, options.Frozen)
+	if len(generations) > 0 {
+		last = max(last, generations[len(generations)-1].number)
+	}
+	o := &Overlay{dir: dir, fault: options.Fault}
+	o.Writer = o.WriterOf(Newest)
+	o.current = newView(base, append(generations, newGeneration(dir, last+1, o.fault)))
+	return o, nil
+}
+
+// Newest stands for whichever generation is the newest.
+const Newest = math.MaxUint64
+
+// View returns the files as they are up to and with a generation. The caller must release it.
+func (o *Overlay) View(through uint64) (*View, error) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	switch {
+	case o.current == nil:
+		return nil, ErrClosed
+	case o.damage != nil:
+		return nil, o.damage
+	case through == Newest:
+		o.current.users.Add(1)
+		return o.current, nil
+	}
+	n := o.current.countThrough(through)
+	if n == 0 || o.current.generations[n-1].number != through {
+		return nil, fmt.Errorf("the overlay has no generation %d", through)
+	}
+	return newView(o.current.base, o.current.generations[:n]), nil
+}
+
+// countThrough returns how many of the View's generations have at most this number.
+func (v *View) countThrough(number uint64) int {
+	return sort.Search(len(v.generations), func(i int) bool { return v.generations[i].number > number })
+}
+
+// replace makes a View of the current one, and puts it in its place.
+func (o *Overlay) replace(next func(*View) *View) error {
+	o.mu.Lock()
+	old := o.current
+	if old != nil {
+		o.current = next(old)
+	}
+	o.mu.Unlock()
+	if old == nil {
+		return ErrClosed
+	}
+	old.Release()
+	return nil
+}
+
+// Freeze ends the newest generation, in all files at once, and returns its number.
+// It waits for the changes that the kernel is taking, and does no I/O itself.
+func (o *Overlay) Freeze() (number uint64, err error) {
+	o.freezing.Lock()
+	defer o.freezing.Unlock()
+	err = o.replace(func(v *View) *View {
+		number = v.top().number
+		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, number+1, o.fault)))
+	})
+	return number, err
+}
+
+// Rebase moves to a base that includes a frozen generation and all before it, and
+// removes those. The caller must have recorded that for the next Open.
+func (o *Overlay) Rebase(base Base, included uint64) error {
+	var dropped []*generation
+	err := o.replace(func(v *View) *View {
+		n := v.countThrough(included)
+		dropped = v.generations[:n]
+		for _, g := range dropped {
+			g.views.Add(1)
+		}
+		return newView(base, slices.Clone(v.generations[n:]))
+	})
+	for _, g := range dropped {
+		g.remove() // which is quick while its files are open
+		g.release()
+	}
+	return err
+}
+
+// Check returns ErrDamaged, as all later calls will, if the kernel has failed to
+// write some change to the disk. A read could otherwise return older bytes.
+func (o *Overlay) Check() error {
+	o.checking.Lock()
+	defer o.checking.Unlock()
+	v, err := o.View(Newest)
+	if err != nil {
+		return err
+	}
+	defer v.Release()
+	for _, g := range v.generations {
+		for _, d := range g.all() {
+			if err := d.writebackError(); err != nil {
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				o.damage = fmt.Errorf("%w: %w", ErrDamaged, err)
+				return o.damage
+			}
+		}
+	}
+	return nil
+}
+
+// Close leaves the directory as it is. No change is under way once it returns.
+func (o *Overlay) Close() {
+	o.freezing.Lock()
+	defer o.freezing.Unlock()
+	_ = o.replace(func(*View) *View { return nil }) // it may be closed already
+}
+
+// HasChanges reports whether a directory may have a generation after the given one.
+func HasChanges(dir string, included uint64) bool {
+	numbers, err := listGenerations(dir)
+	return err != nil || len(numbers) > 0 && slices.Max(numbers) > included
+}

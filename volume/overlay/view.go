@@ -1,0 +1,189 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+)
+
+// A View is the files as a base and some generations have them. It keeps both
+// readable until it is released, whatever happens to the Overlay meanwhile.
+type View struct {
+	base        Base
+	generations []*generation // oldest first
+	users       atomic.Int64
+}
+
+func newView(base Base, generations []*generation) *View {
+	base.Retain()
+	for _, g := range generations {
+		g.views.Add(1)
+	}
+	v := &View{base: base, generations: generations}
+	v.users.Store(1)
+	return v
+}
+
+// Release ends the caller's use of the View.
+func (v *View) Release() {
+	if v.users.Add(-1) > 0 {
+		return
+	}
+	for _, g := range v.generations {
+		g.release()
+	}
+	v.base.Release()
+}
+
+func (v *View) top() *generation { return v.generations[len(v.generations)-1] }
+
+// Size returns a file's size, and whether it exists.
+func (v *View) Size(name string) (size int64, exists bool) {
+	for _, g := range slices.Backward(v.generations) {
+		if d := g.all()[name]; d != nil {
+			h := d.currentHeader()
+			return h.Size, !h.Removed
+		}
+	}
+	size, exists = v.base.Sizes()[name]
+	return size, exists
+}
+
+// Sizes returns the size of each file.
+func (v *View) Sizes() map[string]int64 {
+	sizes := map[string]int64{}
+	maps.Copy(sizes, v.base.Sizes())
+	for _, g := range v.generations {
+		for name, d := range g.all() {
+			h := d.currentHeader()
+			sizes[name] = h.Size
+			if h.Removed {
+				delete(sizes, name)
+			}
+		}
+	}
+	return sizes
+}
+
+// A Piece is a range of a file whose bytes come from one place. In a View,
+// Inherited means that they come from the base.
+type Piece struct {
+	From, To int64
+	Kind     Kind
+
+	delta *delta // has the bytes, if they are Written
+}
+
+// Pieces describes a range of a file, in order and without gaps.
+func (v *View) Pieces(name string, from, to int64) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		resolve(v.generations, name, from, to, yield)
+	}
+}
+
+// resolve asks the newest generation that has changed the file, and the older
+// ones for what that inherits. It returns false once yield has.
+func resolve(generations []*generation, name string, from, to int64, yield func(Piece) bool) bool {
+	var d *delta
+	for d == nil && len(generations) > 0 {
+		d = generations[len(generations)-1].all()[name]
+		generations = generations[:len(generations)-1]
+	}
+	if d == nil {
+		return from >= to || yield(Piece{From: from, To: to, Kind: Inherited})
+	}
+	for from < to {
+		piece := d.pieceAt(from, to)
+		if piece.Kind == Inherited {
+			if !resolve(generations, name, piece.From, piece.To, yield) {
+				return false
+			}
+		} else if !yield(piece) {
+			return false
+		}
+		from = piece.To
+	}
+	return true
+}
+
+func notFound(name string) error { return fmt.Errorf("file %s: %w", name, fs.ErrNotExist) }
+
+// ReadAt is as in io.ReaderAt, for the file of that name.
+func (v *View) ReadAt(ctx context.Context, name string, p []byte, offset int64) (int, error) {
+	size, exists := v.Size(name)
+	if !exists {
+		return 0, notFound(name)
+	}
+	if offset < 0 {
+		return 0, checkRange(offset, 0)
+	}
+	n := int(max(0, min(int64(len(p)), size-offset)))
+	if err := v.fill(ctx, name, p[:n], offset); err != nil {
+		return 0, err
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// fill reads a range that lies within a file. It asks the base once, for all that
+// lies between the first and the last inherited byte, so that scattered writes do
+// not turn one wait for the store into many.
+func (v *View) fill(ctx context.Context, name string, p []byte, offset int64) error {
+	local := make([]Piece, 0, 8)
+	inheritedFrom := offset + int64(len(p))
+	inheritedTo := offset
+	for piece := range v.Pieces(name, offset, offset+int64(len(p))) {
+		if piece.Kind != Inherited {
+			local = append(local, piece)
+			continue
+		}
+		inheritedFrom = min(inheritedFrom, piece.From)
+		inheritedTo = piece.To
+	}
+	if inheritedFrom < inheritedTo {
+		if err := v.base.ReadAt(ctx, name, p[inheritedFrom-offset:inheritedTo-offset], inheritedFrom); err != nil {
+			return err
+		}
+	}
+	for _, piece := range local {
+		part := p[piece.From-offset : piece.To-offset]
+		if piece.Kind == Zeros {
+			clear(part)
+		} else if err := piece.delta.readData(part, piece.From); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Local returns the descriptor of a local file that has all of a range, at the
+// same offset. It is valid until the View is released.
+func (v *View) Local(name string, offset, length int64) (fd int, ok bool) {
+	for piece := range v.Pieces(name, offset, offset+length) {
+		if piece.Kind == Written && piece.To == offset+length {
+			return int(piece.delta.data.Fd()), true
+		}
+		break
+	}
+	return 0, false
+}
+
+// WrittenBytes returns how many bytes of the files are in no layer.
+func (v *View) WrittenBytes() int64 {
+	var total int64
+	for name, size := range v.Sizes() {
+		for piece := range v.Pieces(name, 0, size) {
+			if piece.Kind == Written {
+				total += piece.To - piece.From
+			}
+		}
+	}
+	return total
+}

@@ -1,0 +1,162 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// maxFileSize bounds a block map at 512 MiB. It is also about the most that ext4 allows.
+const maxFileSize = 8 << 40
+
+// A Writer changes the files in one generation. A change that fails may have been
+// made in part, as on any disk, but it touches no byte outside its range.
+type Writer struct {
+	overlay    *Overlay
+	generation uint64
+}
+
+// WriterOf returns the Writer of a generation, which may be a frozen one that
+// nobody reads yet. Later generations keep the blocks that they have changed.
+func (o *Overlay) WriterOf(generation uint64) Writer { return Writer{o, generation} }
+
+// WriteAt writes to a file, and makes it longer if need be. It reads from the base
+// only for a block that it covers in part.
+func (w Writer) WriteAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if err := checkRange(offset, int64(len(p))); err != nil || len(p) == 0 {
+		return err
+	}
+	return w.change(ctx, change{name: name, apply: func(d *delta, below fetched) error {
+		return d.write(p, offset, below)
+	}})
+}
+
+// PunchHole makes a range of a file read as zeros. It does not change the file's size.
+func (w Writer) PunchHole(ctx context.Context, name string, offset, length int64) error {
+	if offset < 0 || length < 0 {
+		return checkRange(offset, length)
+	}
+	offset = min(offset, maxFileSize)
+	return w.change(ctx, change{name: name, apply: func(d *delta, below fetched) error {
+		return d.punch(offset, offset+min(length, maxFileSize), below)
+	}})
+}
+
+// Truncate sets a file's size.
+func (w Writer) Truncate(name string, size int64) error {
+	if err := checkRange(0, size); err != nil {
+		return err
+	}
+	return w.resize(change{name: name}, size, false)
+}
+
+// Create makes an empty file, or fails with fs.ErrExist.
+func (w Writer) Create(name string) error {
+	if err := layer.CheckName(name); err != nil {
+		return fmt.Errorf("%w: %w", syscall.EINVAL, err)
+	}
+	return w.resize(change{name: name, creates: true}, 0, false)
+}
+
+// Remove removes a file, or fails with fs.ErrNotExist.
+func (w Writer) Remove(name string) error { return w.resize(change{name: name}, 0, true) }
+
+func (w Writer) resize(c change, size int64, removed bool) error {
+	c.apply = func(d *delta, _ fetched) error { return d.resize(size, removed) }
+	return w.change(context.Background(), c) // it needs nothing from the base
+}
+
+func checkRange(offset, length int64) error {
+	switch {
+	case offset < 0 || length < 0:
+		return fmt.Errorf("%w: a negative offset or length", syscall.EINVAL)
+	case length > maxFileSize-offset:
+		return fmt.Errorf("%w: a file can have %d TiB at most", syscall.EFBIG, maxFileSize>>40)
+	}
+	return nil
+}
+
+// A change is something to do to a file's delta.
+type change struct {
+	name    string
+	creates bool // the file must not exist; otherwise it must
+	apply   func(d *delta, below fetched) error
+}
+
+// change makes a change. If that needs a block from below, it lets go of all locks,
+// fetches the block and tries again, so a slow store never delays a freeze.
+func (w Writer) change(ctx context.Context, c change) error {
+	var below fetched
+	var fetchedFor *generation
+	for {
+		w.overlay.freezing.RLock()
+		v, err := w.overlay.View(w.generation)
+		if err != nil {
+			w.overlay.freezing.RUnlock()
+			return err
+		}
+		if v.top() != fetchedFor {
+			below = nil // there has been a freeze, so what is below may have changed
+		}
+		err = v.try(c, below)
+		w.overlay.freezing.RUnlock()
+
+		missing, mustFetch := errors.AsType[missingBlock](err)
+		if mustFetch {
+			fetchedFor = v.top()
+			below, err = v.fetchBelow(ctx, c.name, int64(missing), below)
+		}
+		v.Release()
+		if !mustFetch || err != nil {
+			return err
+		}
+	}
+}
+
+// try makes a change in the View's last generation. It waits only for the local disk.
+func (v *View) try(c change, below fetched) error {
+	d := v.top().all()[c.name]
+	if d == nil {
+		size, exists := v.below().Size(c.name)
+		if !exists && !c.creates {
+			return notFound(c.name)
+		}
+		var err error
+		d, err = v.top().deltaFor(c.name, header{Size: size, Inherits: size, Removed: !exists})
+		if err != nil {
+			return err
+		}
+	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	switch exists := !d.header.Removed; {
+	case exists && c.creates:
+		return fmt.Errorf("file %s: %w", c.name, fs.ErrExist)
+	case !exists && !c.creates:
+		return notFound(c.name)
+	}
+	return c.apply(d, below)
+}
+
+// below returns the View without its last generation. It is valid as long as v is.
+func (v *View) below() *View {
+	return &View{base: v.base, generations: v.generations[:len(v.generations)-1]}
+}
+
+// fetchBelow adds a block, as it was before the View's last generation, to those fetched.
+func (v *View) fetchBelow(ctx context.Context, name string, offset int64, blocks fetched) (fetched, error) {
+	block := make([]byte, blockSize)
+	if _, err := v.below().ReadAt(ctx, name, block, offset); err != nil && err != io.EOF {
+		return nil, err
+	}
+	if blocks == nil {
+		blocks = fetched{}
+	}
+	blocks[offset] = block
+	return blocks, nil
+}

@@ -1,0 +1,201 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A checkpoint takes these steps, and the process may die between any two:
+//
+//  1. Build a layer, add it to the catalog, and upload it. No record names its
+//     hold yet, so the next Manager would release that.
+//  2. Record it as the volume's next chain.
+//  3. Publish it. The journal has the request before it is sent, so the next
+//     Manager would repeat it under its token, and learn the one outcome.
+//  4. Record it as the volume's base, and drop the generations that it includes.
+//
+// All functions in this file are for the holder of Volume.publishing.
+
+// An uploaded is a checkpoint between steps 2 and 4.
+type uploaded struct {
+	chain      *chain
+	generation uint64
+}
+
+// finishRound bounds each try at step 3 that nobody waits for.
+const finishRound = 5 * time.Second
+
+func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
+	if err := v.finishEarlier(ctx); err != nil {
+		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
+	}
+	next, err := v.upload(ctx, generation, o.Last)
+	if err != nil {
+		return nil, err
+	}
+	record := v.record
+	record.Next = &position{Chain: next.record, Generation: generation}
+	if err := v.save(record); err != nil {
+		next.Release()
+		return nil, err
+	}
+	v.next = &uploaded{chain: next, generation: generation}
+
+	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels}
+	if !v.extendsBase(next) {
+		options.Follows = v.base.head()
+	}
+	snapshot, err := v.finish(ctx, options)
+	if v.next != nil {
+		v.finishInBackground()
+	} else if err == nil && !o.Last {
+		v.mergeInBackground()
+	}
+	if snapshot != nil {
+		return snapshot, nil // it is durable, even if step 4 has to wait for room on the disk
+	}
+	return nil, err
+}
+
+// extendsBase reports whether a chain is the base and one more layer. If not, it is on a merged one.
+func (v *Volume) extendsBase(c *chain) bool {
+	return headOf(c.record.Layers[:c.depth()-1]) == v.base.head()
+}
+
+func (v *Volume) save(record volumeRecord) error {
+	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.record = record
+	return nil
+}
+
+// finish takes steps 3 and 4. It leaves v.next set if they must be tried again.
+func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snapshot, error) {
+	snapshot, err := v.next.chain.draft.PublishWith(ctx, o)
+	switch {
+	case err == nil:
+		return snapshot, v.advance(snapshot.Id)
+	case errors.Is(err, client.ErrDeleted):
+		// Somebody has deleted it already, but its chain is ours to build on.
+		return nil, errors.Join(err, v.advance(""))
+	case refused(err):
+		return nil, errors.Join(err, v.abandonNext())
+	}
+	return nil, err
+}
+
+// refused reports whether err is a node's final answer to a token.
+func refused(err error) bool {
+	reason := api.ReasonOf(err)
+	return !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
+}
+
+// advance is step 4.
+func (v *Volume) advance(snapshot string) error {
+	next := v.next
+	record := v.record
+	record.Snapshot = snapshot
+	record.Base = *record.Next
+	record.Next = nil
+	if err := v.save(record); err != nil {
+		return err
+	}
+	if !v.extendsBase(next.chain) {
+		v.dropMerge()
+	}
+	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
+	old := v.base
+	v.mu.Lock()
+	v.base = next.chain
+	v.mu.Unlock()
+	v.next = nil
+	old.Release()
+
+	// Getting the URLs now lets reads go on through an outage of the catalog.
+	v.m.tasks.start(func() { _, _ = next.chain.reader(v.ctx, nil) })
+	return nil
+}
+
+// abandonNext gives up a checkpoint that is not published and never will be.
+func (v *Volume) abandonNext() error {
+	record := v.record
+	record.Next = nil
+	if err := v.save(record); err != nil {
+		return err
+	}
+	v.next.chain.Release()
+	v.next = nil
+	return nil
+}
+
+// finishEarlier finds the outcome of a checkpoint whose caller gave up or died in
+// step 3. Going on without it would be safe for the bytes, but if it was published
+// it could then count as younger than its successor, and be kept in its place.
+func (v *Volume) finishEarlier(ctx context.Context) error {
+	if v.next == nil {
+		return nil
+	}
+	if err := await(ctx, v.next.chain.inherited); err != nil {
+		return errors.Join(err, v.m.holds.recoveryProblem())
+	}
+	draft := v.next.chain.draft
+	if draft == nil || draft.PublishRequest() == nil {
+		return v.abandonNext() // its hold is lost, or its request was never sent
+	}
+	sent := draft.PublishRequest()
+	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows})
+	if v.next != nil {
+		return err
+	}
+	return nil
+}
+
+// finishInBackground calls finishEarlier until it works, taking its own turns.
+func (v *Volume) finishInBackground() {
+	v.m.tasks.start(func() {
+		var pause backoff.Backoff
+		for v.publishing.take(v.ctx) == nil {
+			ctx, cancel := context.WithTimeout(v.ctx, finishRound)
+			err := v.finishEarlier(ctx)
+			cancel()
+			v.publishing.give()
+			if err == nil || pause.Wait(v.ctx) != nil {
+				return
+			}
+		}
+	})
+}
+
+// upload is step 1. It returns the new chain, which the caller must release.
+func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*chain, error) {
+	view, err := v.overlay.View(generation)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	urgency := layer.Background
+	if last {
+		urgency = layer.Leaving
+	}
+	for {
+		parent, err := v.chooseParent(ctx, urgency)
+		if err != nil {
+			return nil, err
+		}
+		next, err := v.uploadOn(ctx, parent, view)
+		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
+			return next, err
+		}
+		urgency = layer.Forced
+	}
+}

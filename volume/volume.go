@@ -1,0 +1,213 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tidemark/tidemark/volume/cache"
+	"github.com/tidemark/tidemark/volume/overlay"
+)
+
+// A Volume is a set of files that can be read, written and checkpointed. It is safe
+// for concurrent use.
+type Volume struct {
+	m       *Manager
+	id      uint64
+	name    string
+	image   *Image           // may be nil
+	overlay *overlay.Overlay // nil if it is broken
+	broken  error            // why it could not be adopted
+
+	ctx    context.Context // ends when the volume or its Manager is closed
+	cancel context.CancelCauseFunc
+
+	// publishing is held by whoever moves the volume from one chain to the next.
+	// Changing record and base takes mu too, so either is enough to read them.
+	publishing turn
+	next       *uploaded // as in the record
+	merge      *merge    // the one that is running or waits to be used, or nil
+	closed     bool
+
+	mu      sync.Mutex
+	record  volumeRecord
+	base    *chain
+	last    <-chan struct{} // closed once all checkpoints so far have ended
+	failure error           // of the last checkpoint
+}
+
+func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
+	none := make(chan struct{})
+	close(none)
+	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
+	v.ctx, v.cancel = context.WithCancelCause(m.tasks.ctx)
+	return v
+}
+
+// newVolume makes a volume of a chain and some new files. It exists once its record
+// is written, which is the last step.
+func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[string]int64, o OpenOptions) (*Volume, error) {
+	id, err := m.disk.create(volumesDir)
+	if err != nil {
+		return nil, err
+	}
+	record.Boot = m.options.BootID
+	record.Base.Chain = base.record
+	v := m.blankVolume(id, record)
+	v.base = base
+	base.Retain()
+	if err := v.setUp(newFiles, o); err != nil {
+		_ = m.disk.remove(volumesDir, id) // it has no record, so the next Manager would
+		v.letGo()
+		return nil, err
+	}
+	return v, nil
+}
+
+func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
+	v.overlay, err = overlay.Open(v.m.disk.path(volumesDir, v.id), v.base, overlay.Options{Fault: v.m.options.fault})
+	if err != nil {
+		return err
+	}
+	for name, size := range newFiles {
+		if err := v.overlay.Create(name); err != nil {
+			return err
+		}
+		if err := v.overlay.Truncate(name, size); err != nil {
+			return err
+		}
+	}
+	if memory := v.File(o.Memory); memory != nil {
+		v.image, err = v.m.retainImage(v.base, o.Memory, memory.Size())
+		if err != nil {
+			return err
+		}
+		v.record.Image = v.image.id
+	}
+	return v.m.disk.write(volumesDir, v.id, v.record)
+}
+
+// prefetchSums fetches what checkpoints need to tell which blocks have really changed.
+func (v *Volume) prefetchSums(base *chain) {
+	base.Retain()
+	v.m.tasks.start(func() {
+		defer base.Release()
+		_ = base.opened.Load().PrefetchSums(v.ctx, cache.Background) // a checkpoint fetches what is missing
+	})
+}
+
+// ID identifies the Volume across restarts. No other Volume or Image ever has it.
+func (v *Volume) ID() uint64 { return v.id }
+
+// Name returns the name under which the Volume was opened.
+func (v *Volume) Name() string { return v.name }
+
+// Mapped returns the memory file as it was when the volume was opened, or nil if it
+// has none. That is what a VM maps. The File of the same name is what the next
+// checkpoint will have.
+func (v *Volume) Mapped() *Image { return v.image }
+
+// A Status describes a Volume.
+type Status struct {
+	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
+	// It may have been deleted since. Head is the ID of its last layer.
+	Snapshot, Head string
+	Depth          int
+	// DirtyBytes have been written, and are in no checkpoint yet.
+	DirtyBytes int64
+	// StoredBytes are those of the chain's layers. VisibleBytes is the part of them
+	// that can still be read, or 0 if nothing has been read since a restart.
+	StoredBytes, VisibleBytes int64
+	// Err says why the volume cannot be used, or why its last checkpoint failed.
+	Err error
+}
+
+// Status makes no request.
+func (v *Volume) Status() Status {
+	v.mu.Lock()
+	status := Status{Snapshot: v.record.Snapshot, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
+	base := v.base
+	v.mu.Unlock()
+	view, err := v.view()
+	if err != nil {
+		status.Err = err
+		return status
+	}
+	defer view.Release()
+	status.DirtyBytes = view.WrittenBytes()
+	status.Head = base.head()
+	status.Depth = base.depth()
+	for _, l := range base.record.Layers {
+		status.StoredBytes += l.Spec.Size
+	}
+	if opened := base.opened.Load(); opened != nil {
+		for _, usage := range opened.Layers().Usage() {
+			status.VisibleBytes += usage.Visible
+		}
+	}
+	return status
+}
+
+// view returns the files as they are now. The caller must release it.
+func (v *Volume) view() (*overlay.View, error) {
+	if v.broken != nil {
+		return nil, v.broken
+	}
+	return v.overlay.View(overlay.Newest)
+}
+
+// Close removes the volume, with all that was written since its last checkpoint. It
+// fails the checkpoints that are under way. It waits for the holds to be released,
+// but if ctx ends first that goes on in the background, and is no error.
+func (v *Volume) Close(ctx context.Context) error {
+	if !v.m.tasks.begin() {
+		return ErrClosed
+	}
+	defer v.m.tasks.end()
+	v.cancel(ErrClosed)
+	if err := v.remove(); err != nil {
+		return fmt.Errorf("closing volume %s: %w", v.name, err)
+	}
+	_ = v.m.holds.awaitReleases(ctx)
+	return nil
+}
+
+func (v *Volume) remove() error {
+	_ = v.publishing.take(context.Background()) // whoever has it has been cancelled
+	defer v.publishing.give()
+	if v.closed {
+		return nil
+	}
+	if v.overlay != nil {
+		v.overlay.Close()
+	}
+	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
+		return err
+	}
+	v.closed = true
+	v.letGo()
+	v.m.mu.Lock()
+	defer v.m.mu.Unlock()
+	delete(v.m.volumes, v.name)
+	return nil
+}
+
+// letGo releases all that a volume uses, once it has no record.
+func (v *Volume) letGo() {
+	v.cancel(ErrClosed)
+	v.dropMerge()
+	if v.overlay != nil {
+		v.overlay.Close()
+	}
+	if v.next != nil {
+		v.next.chain.Release()
+		v.next = nil
+	}
+	if v.base != nil {
+		v.base.Release()
+	}
+	if v.image != nil {
+		v.image.Release()
+	}
+}
