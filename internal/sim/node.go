@@ -268,6 +268,9 @@ func (n *node) repeat(c chore.Chore) {
 		rest, err := c.Step(context.Background())
 		if !n.prompt(c, err) && (rest >= 50*time.Millisecond || err != nil) {
 			rest += w.pace/2 + w.upTo(w.pace)
+			if err == nil && n.mostlyIdle(c) {
+				rest *= 4
+			}
 		}
 		await(&w.scheduler, func(wake func(bool)) {
 			w.after(rest+w.upTo(time.Millisecond), func() { wake(false) })
@@ -279,6 +282,17 @@ func (n *node) repeat(c chore.Chore) {
 			n.resting = slices.DeleteFunc(n.resting, (*sleeper).over)
 		})
 	}
+}
+
+// mostlyIdle reports whether a chore only polls, or has a bell for when it is needed.
+func (n *node) mostlyIdle(c chore.Chore) bool {
+	switch c.Name {
+	case "claim IDs":
+		return true
+	case "write the ownership record", "look again for missing layers":
+		return n.w.referee == nil
+	}
+	return false
 }
 
 // prompt reports whether a chore's next rest keeps its real length.
