@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 // Progress is told when a step of total bytes begins. It returns a function
@@ -50,6 +51,7 @@ type job struct {
 	tempDir  string
 	progress Progress
 	onHold   func(*client.Hold) // may be nil; see PushOptions
+	cache    *cache.Cache       // may be nil
 
 	open []*os.File
 }
@@ -73,18 +75,22 @@ func (j *job) scratch() (*os.File, error) {
 	return f, os.Remove(f.Name())
 }
 
-// build makes a layer.
-func (j *job) build(ctx context.Context, inputs []layer.Input) (*layer.Object, error) {
-	var total int64
-	for _, in := range inputs {
-		for _, e := range in.Extents {
-			if !e.Zero {
-				total += e.Length
-			}
-		}
-	}
+// builder returns a Builder that reports to a new step of so many bytes.
+func (j *job) builder(step string, total int64) layer.Builder {
 	scratch := func() (layer.Scratch, error) { return j.scratch() }
-	return layer.Build(ctx, scratch, j.progress.begin("pack", total), inputs...)
+	return layer.Builder{NewScratch: scratch, Progress: j.progress.begin(step, total)}
+}
+
+// build makes a layer on a parent, which may be nil.
+func (j *job) build(ctx context.Context, parent *layer.Chain, inputs []layer.Input) (*layer.Object, error) {
+	b := j.builder("pack", layer.DataSize(inputs))
+	b.Parent = parent
+	return b.Build(ctx, inputs...)
+}
+
+// merge builds one layer that does what all but the first few of a chain do.
+func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) (*layer.Object, error) {
+	return j.builder("merge", layer.MergeSize(chain, kept)).Merge(ctx, chain, kept)
 }
 
 // sources computes the checksums of layers, and begins to report their upload.
@@ -126,6 +132,11 @@ func (j *job) publish(ctx context.Context, parent string, objects []*layer.Objec
 	snapshot, err := draft.PublishWith(ctx, o)
 	if err != nil {
 		return nil, fmt.Errorf("publishing: %w", err)
+	}
+	if j.cache != nil {
+		for i, l := range draft.Layers() {
+			j.cache.SeedIndex(l, objects[i])
+		}
 	}
 	if j.onHold != nil {
 		// The draft still protects the chain, even if the snapshot is already deleted.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 const (
@@ -47,6 +48,9 @@ type PushOptions struct {
 	// IndexBudget is the memory that readers have for the indexes of the new
 	// chain. The default is layer.DefaultIndexBudget.
 	IndexBudget int64
+	// Cache, if set, keeps the indexes and sums of the chain, so that the next push
+	// fetches none of them again. Its GiveUpAfter says how long Push waits for a damaged parent.
+	Cache *cache.Cache
 	// OnHold, if set, is given a hold on the new chain, which it must see released.
 	// A VM needs one for its next diff, and pinning after Push could come too late.
 	OnHold func(*client.Hold)
@@ -59,7 +63,7 @@ type PushOptions struct {
 // A snapshot comes with an error only if a hold could not be taken for OnHold,
 // or not be released yet.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
-	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold}
+	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
 	inputs, unchanged, err := j.openAll(o.Files)
 	if err != nil {
@@ -104,7 +108,7 @@ func (j *job) buildRoot(ctx context.Context, o PushOptions, inputs []layer.Input
 			return nil, fmt.Errorf("%w: %s is a diff, and so needs a parent", api.InvalidArgument, f.Name)
 		}
 	}
-	object, err := j.build(ctx, inputs)
+	object, err := j.build(ctx, nil, inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +122,7 @@ func (j *job) buildRoot(ctx context.Context, o PushOptions, inputs []layer.Input
 // chain's layers they are to be stacked on. The others are replaced by a merged
 // copy, if the chain would be too deep or its indexes too large with them.
 func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inputs []layer.Input) (kept int, objects []*layer.Object, err error) {
-	chain, err := layer.OpenWithin(ctx, hold, o.indexBudget())
+	chain, err := j.openChain(ctx, hold, layer.OpenOptions{IndexBudget: o.indexBudget()})
 	if err != nil {
 		return 0, nil, err
 	}
@@ -131,7 +135,7 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 			inputs[i].Whole = false
 		}
 	}
-	top, err := j.build(ctx, inputs)
+	top, err := j.build(ctx, chain, inputs)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -153,6 +157,17 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 		}
 	}
 	return 0, nil, errUnreadable
+}
+
+func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {
+	if j.cache == nil {
+		return layer.OpenWith(ctx, hold, o)
+	}
+	chain, err := j.cache.OpenChainWith(ctx, hold, o)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Layers(), nil
 }
 
 // openAll also returns a check that no file has been written to since.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,18 +23,20 @@ import (
 
 // RestoreOptions may be empty.
 type RestoreOptions struct {
-	// Names are the files to restore. The default is all.
+	// Names are the files to restore. The default is all but Tidemark's own.
 	Names    []string
 	Progress Progress
 	// IndexBudget bounds the memory for the chain's indexes. The default is
 	// layer.DefaultIndexBudget.
 	IndexBudget int64
+	// Key is that of the chain's head, if it is encrypted.
+	Key *layer.Key
 }
 
 // Restore writes the files of a held chain into dir, sparse, and returns them.
 // No file gets its name until all are verified and on disk.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
-	chain, err := layer.OpenWithin(ctx, hold, cmp.Or(o.IndexBudget, layer.DefaultIndexBudget))
+	chain, err := layer.OpenWith(ctx, hold, layer.OpenOptions{Key: o.Key, IndexBudget: o.IndexBudget})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,7 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 		}
 		defer os.Remove(file.Name())
 		staged = append(staged, file.Name())
-		err = synced(file, func() error { return fill(ctx, chain, file, m.Size, m.Pieces(0, m.Size), advance) })
+		err = synced(file, func() error { return fill(ctx, chain, m, file, advance) })
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("restoring %s: %w", m.Name, err)
 		}
@@ -76,7 +79,7 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 
 func choose(chain *layer.Chain, names []string) (images []*layer.Image, err error) {
 	if len(names) == 0 {
-		return chain.Images(), nil
+		return slices.DeleteFunc(chain.Images(), (*layer.Image).Hidden), nil
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if chain.Image(name) == nil {
@@ -124,27 +127,32 @@ func dataIn(pieces iter.Seq[layer.Piece]) (n int64) {
 	return n
 }
 
-// parallelReads times layer.MaxRead is the memory that a restore needs.
-const parallelReads = 16
+const (
+	// parallelReads times layer.MaxRead is the memory that a restore needs for data.
+	parallelReads = 16
+	// chunksPerRead keeps all cores busy when chunks are small but decode to much.
+	chunksPerRead = 256
+	// piecesPerBatch bounds the memory that says where each chunk's bytes go.
+	piecesPerBatch = 1 << 16
+)
 
-// fill writes pieces into an empty file, and leaves holes for zeros.
-func fill(ctx context.Context, chain *layer.Chain, file *os.File, size int64, pieces iter.Seq[layer.Piece], advance func(int64)) error {
-	if err := file.Truncate(size); err != nil {
+// fill writes an image into an empty file, and leaves holes for zeros.
+func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file *os.File, advance func(int64)) error {
+	if err := file.Truncate(image.Size); err != nil {
 		return err
 	}
 	var writing sync.Mutex // the kernel would take writes in turn too, but spin while it waits
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
-	for b := range batches(pieces) {
+	for chunks, pieces := range reads(image) {
 		if reading.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			return chain.Read(reading, b.chunks, func(c *layer.Chunk, data []byte) error {
+			return chain.Read(reading, chunks, func(c *layer.Chunk, data []byte) error {
 				writing.Lock()
 				defer writing.Unlock()
-				for ; len(b.pieces) > 0 && b.pieces[0].Chunk == c; b.pieces = b.pieces[1:] {
-					p := b.pieces[0]
+				for _, p := range pieces[c] {
 					if _, err := file.WriteAt(data[p.Skip:][:p.Length], p.Offset); err != nil {
 						return err
 					}
@@ -157,47 +165,45 @@ func fill(ctx context.Context, chain *layer.Chain, file *os.File, size int64, pi
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return ctx.Err() // if it has ended, batches may have been left out
+	return ctx.Err() // if it has ended, reads may have been left out
 }
 
-// A batch is chunks that one request can fetch, and the pieces wanted of them.
-type batch struct {
-	chunks []*layer.Chunk
-	pieces []layer.Piece
+// A batch has the pieces of a part of a file, by their chunks.
+type batch map[*layer.Chunk][]layer.Piece
+
+// reads yields chunks that one request can fetch, with the batch that they belong to.
+func reads(image *layer.Image) iter.Seq2[[]*layer.Chunk, batch] {
+	return func(yield func([]*layer.Chunk, batch) bool) {
+		for b := range batches(image) {
+			for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(b))), layer.MaxRead, layer.SmallGap) {
+				for chunks := range slices.Chunk(run, chunksPerRead) {
+					if !yield(chunks, b) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
-// takes reports whether c belongs in the batch. The bound on chunks keeps all
-// cores busy when they are small but decode to much.
-func (b *batch) takes(c *layer.Chunk) bool {
-	last := b.chunks[len(b.chunks)-1]
-	return c == last || c.Offset == last.Offset+last.Stored && c.Offset+c.Stored-b.chunks[0].Offset <= layer.MaxRead && len(b.chunks) < 64
-}
-
-// batches fetches no chunk twice, because each layer has a file's chunks in the file's order.
-func batches(pieces iter.Seq[layer.Piece]) iter.Seq[*batch] {
-	return func(yield func(*batch) bool) {
-		begun := map[int]*batch{}
-		for p := range pieces {
+func batches(image *layer.Image) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
+		b := batch{}
+		pieces := 0
+		for p := range image.Pieces(0, image.Size) {
 			if p.Chunk == nil {
 				continue
 			}
-			b := begun[p.Layer]
-			if b == nil || !b.takes(p.Chunk) {
-				if b != nil && !yield(b) {
-					return
-				}
-				b = &batch{}
-				begun[p.Layer] = b
+			b[p.Chunk] = append(b[p.Chunk], p)
+			pieces++
+			if pieces%piecesPerBatch != 0 {
+				continue
 			}
-			if len(b.chunks) == 0 || b.chunks[len(b.chunks)-1] != p.Chunk {
-				b.chunks = append(b.chunks, p.Chunk)
-			}
-			b.pieces = append(b.pieces, p)
-		}
-		for _, b := range begun {
 			if !yield(b) {
 				return
 			}
+			b = batch{}
 		}
+		yield(b)
 	}
 }

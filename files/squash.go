@@ -15,7 +15,7 @@ type SquashOptions struct {
 	// Onto is a layer of the chain. It and those below it stay shared, and
 	// only the rest are merged. The default is to merge all.
 	Onto string
-	// TempDir gets the merged data, and that again compressed. The default is os.TempDir.
+	// TempDir gets the merged layer until it is uploaded. The default is os.TempDir.
 	TempDir  string
 	Progress Progress
 }
@@ -49,10 +49,4 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	}
 	publish := client.PublishOptions{Namespace: old.Namespace, Labels: old.Labels, CopyOf: old.Id}
 	return j.publish(ctx, o.Onto, []*layer.Object{merged}, publish, func() error { return nil })
-}
-
-// merge builds one layer that does what all but the first few of a chain do.
-func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) (*layer.Object, error) {
-	scratch := func() (layer.Scratch, error) { return j.scratch() }
-	return layer.Builder{NewScratch: scratch}.Merge(ctx, chain, kept)
 }

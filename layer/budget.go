@@ -38,11 +38,11 @@ func (b *budget) charge(bytes int64) error {
 	return nil
 }
 
-// indexCost returns what a reader is charged for one layer.
-func indexCost(tail []byte, versions []*version) int64 {
-	cost := int64(len(tail))
-	for _, v := range versions {
-		cost += fileCost + int64(len(v.extents))*extentCost + int64(len(v.chunks))*chunkCost
+// cost returns what a reader is charged for the index.
+func (x *index) cost() int64 {
+	cost := x.tailSize + int64(len(x.chunks))*chunkCost + x.pages()*sumSize
+	for _, v := range x.versions {
+		cost += fileCost + int64(len(v.extents))*extentCost
 	}
 	return cost
 }
@@ -50,8 +50,8 @@ func indexCost(tail []byte, versions []*version) int64 {
 // IndexCost returns how much of the budget the chain's first layers take.
 func (c *Chain) IndexCost(layers int) int64 {
 	var total int64
-	for _, cost := range c.costs[:layers] {
-		total += cost
+	for _, x := range c.indexes[:layers] {
+		total += x.cost()
 	}
 	return total
 }

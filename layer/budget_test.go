@@ -13,8 +13,9 @@ func (s *stack) scattered(extents int64) {
 	for i := range extents {
 		v.extents = append(v.extents, extent{2 * i * BlockSize, (2*i + 1) * BlockSize, zeros})
 	}
-	tail := encodeTail([]*version{v})
-	s.add(kindOf(tail), tail)
+	x := &index{versions: []*version{v}}
+	tail := x.encodeTail()
+	s.add(x.kind(), tail)
 }
 
 func TestIndexesStayWithinTheirBudget(t *testing.T) {
@@ -25,7 +26,7 @@ func TestIndexesStayWithinTheirBudget(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := OpenWithin(t.Context(), s, limit)
+	_, err := OpenWith(t.Context(), s, OpenOptions{IndexBudget: limit})
 	runtime.ReadMemStats(&after)
 	if !errors.Is(err, ErrIndexTooLarge) {
 		t.Errorf("got the error %v", err)
@@ -41,10 +42,10 @@ func TestWritersAndReadersAgreeOnTheCost(t *testing.T) {
 	cost := must(build(t, input)).IndexCost
 	s := &stack{}
 	s.push(t, input)
-	if got := must(OpenWithin(t.Context(), s, cost)).IndexCost(1); got != cost {
+	if got := must(OpenWith(t.Context(), s, OpenOptions{IndexBudget: cost})).IndexCost(1); got != cost {
 		t.Errorf("the reader says %d, and the writer %d", got, cost)
 	}
-	if _, err := OpenWithin(t.Context(), s, cost-1); !errors.Is(err, ErrIndexTooLarge) {
+	if _, err := OpenWith(t.Context(), s, OpenOptions{IndexBudget: cost - 1}); !errors.Is(err, ErrIndexTooLarge) {
 		t.Errorf("with one byte less, got the error %v", err)
 	}
 }
@@ -53,18 +54,24 @@ func TestWritersAndReadersAgreeOnTheCost(t *testing.T) {
 // 1 GiB of changed pages, of which no two touch.
 func TestADeepChainOfALargeVMFits(t *testing.T) {
 	const gib = 1 << 30
-	cost := func(extents, bytes int64) int64 {
-		v := &version{name: "f", extents: make([]extent, extents), chunks: make([]Chunk, bytes/ChunkSize)}
+	// cost is that of one GiB of a layer that has so many.
+	cost := func(extents, layerGiB int64) int64 {
+		chunkSize := chunkSizeFor(layerGiB * gib)
+		v := &version{name: "f", extents: make([]extent, extents)}
+		x := &index{versions: []*version{v}, chunks: make([]Chunk, gib/chunkSize)}
+		x.blocks = gib / BlockSize
+		x.pageSums = make([]Sum, x.pages())
 		for i := range v.extents {
 			start := int64(i) * 64 * BlockSize
-			v.extents[i] = extent{start: start, end: start + BlockSize}
+			v.extents[i] = extent{start, start + BlockSize, int64(i) * BlockSize}
 		}
-		for i := range v.chunks {
-			v.chunks[i] = Chunk{Size: ChunkSize, Stored: ChunkSize}
+		for i := range x.chunks {
+			x.chunks[i] = Chunk{Size: int32(chunkSize), Stored: int32(chunkSize)}
 		}
-		return indexCost(encodeTail([]*version{v}), []*version{v})
+		x.encodeTail()
+		return x.cost()
 	}
-	total := 1088*cost(16, gib) + 59*cost(gib/BlockSize, gib)
+	total := 1088*cost(16, 1088) + 59*cost(gib/BlockSize, 1)
 	t.Logf("its indexes take %d MiB", total>>20)
 	if total > DefaultIndexBudget {
 		t.Error("that is more than the budget")

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -34,6 +35,51 @@ type Input struct {
 	Base *Image
 	// Removed says that the file no longer exists. Only Name may be set with it.
 	Removed bool
+
+	// from, if set, takes the place of Data in a merge.
+	from *Image
+}
+
+func (in *Input) check() error {
+	if in.Size < 0 || in.Size > maxFileSize || in.Whole && in.Base != nil {
+		return fmt.Errorf("%s has an impossible size, or is both whole and based on another file", in.Name)
+	}
+	if in.Removed && (in.Size != 0 || in.Whole) {
+		return fmt.Errorf("%s is removed, and so can have no content", in.Name)
+	}
+	var end int64
+	for _, e := range in.Extents {
+		if e.Offset < end || e.Length <= 0 || e.Length > in.Size-e.Offset {
+			return fmt.Errorf("%s: the extent at byte %d is out of order or out of range", in.Name, e.Offset)
+		}
+		end = e.Offset + e.Length
+		if e.Offset%BlockSize != 0 || end%BlockSize != 0 && end != in.Size {
+			return fmt.Errorf("%s: the extent at byte %d is not made of %d-byte blocks", in.Name, e.Offset, BlockSize)
+		}
+	}
+	return CheckName(in.Name)
+}
+
+func (in *Input) mode() mode {
+	switch {
+	case in.Removed:
+		return modeRemoved
+	case in.Whole:
+		return modeWhole
+	}
+	return modeDiff
+}
+
+// rank orders the files of a layer. A block that several files have is stored
+// among the blocks of the first, so the files that are fetched in bulk come first.
+func (in *Input) rank() int {
+	switch {
+	case strings.HasPrefix(in.Name, HiddenPrefix):
+		return 0
+	case in.Name == "memory":
+		return 1
+	}
+	return 2
 }
 
 // A Builder makes layers.
@@ -43,154 +89,178 @@ type Builder struct {
 	NewScratch func() (Scratch, error)
 	// Progress, if set, is told of the bytes read, by many goroutines.
 	Progress func(n int64)
-	// Workers bounds the cores that are used. The default is all.
+	// Workers bounds the cores that are used, at about 4 MiB each. The default is all.
 	Workers int
 	// Parent is the chain on which Build's layer will lie, or nil for a root.
 	Parent *Chain
+	// Encrypt gives the layer a new random key. The child of an encrypted layer always gets one.
+	Encrypt bool
+
+	chunkSize int // if set, it overrides chunkSizeFor
 }
 
-// Build makes a layer of some files.
+// Build makes a layer of some files. It stores each distinct block once.
 func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
-	return Build(ctx, b.NewScratch, b.Progress, inputs...)
-}
-
-// Build makes a layer of some files, on all cores. It calls newScratch up to
-// once for each core, one call at a time; the caller closes those files when it
-// has finished with the Object. If progress is not nil, it is told of the bytes
-// read, by many goroutines.
-func Build(ctx context.Context, newScratch func() (Scratch, error), progress func(n int64), inputs ...Input) (*Object, error) {
-	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int { return strings.Compare(a.Name, b.Name) })
-	o, crew := &Object{}, &crew{newScratch: newScratch}
-	var versions []*version
-	var sums []segment
+	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), strings.Compare(a.Name, b.Name))
+	})
 	for i := range inputs {
-		in := &inputs[i]
-		if err := in.check(); err != nil {
+		err := inputs[i].check()
+		if err != nil {
 			return nil, err
 		}
-		if i > 0 && in.Name == inputs[i-1].Name {
-			return nil, fmt.Errorf("two files are named %s", in.Name)
+		if i > 0 && inputs[i].Name == inputs[i-1].Name {
+			return nil, fmt.Errorf("two files are named %s", inputs[i].Name)
 		}
-		packers, err := crew.pack(ctx, in, progress)
+	}
+	job := b.begin(DataSize(inputs))
+	defer job.release()
+	for i := range inputs {
+		err := job.addFile(ctx, &inputs[i])
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", in.Name, err)
+			return nil, fmt.Errorf("%s: %w", inputs[i].Name, err)
 		}
-		v := &version{name: in.Name, size: in.Size, whole: in.Whole, removed: in.Removed}
-		for _, p := range packers {
-			for _, e := range p.extents {
-				v.extents = appendExtent(v.extents, e)
+	}
+	return job.finish()
+}
+
+// DataSize returns how many bytes a Builder reads from some inputs.
+func DataSize(inputs []Input) int64 {
+	var total int64
+	for _, in := range inputs {
+		for _, e := range in.Extents {
+			if !e.Zero {
+				total += e.Length
 			}
-			v.chunks = append(v.chunks, p.chunks...)
-			o.add(p.segments...)
-			sums = append(sums, p.sumsSegment)
-		}
-		versions = append(versions, v)
-	}
-	tail := encodeTail(versions)
-	if len(tail) > maxTail {
-		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
-	}
-	o.add(append(sums, segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})...)
-	o.tail = tail
-	o.Kind = kindOf(tail)
-	o.IndexCost = indexCost(tail, versions)
-	return o, nil
-}
-
-func (in *Input) check() error {
-	if in.Size < 0 || in.Size > maxFileSize || in.Whole && in.Base != nil {
-		return fmt.Errorf("%s has an impossible size, or is both whole and based on another file", in.Name)
-	}
-	var end int64
-	for _, e := range in.Extents {
-		if e.Offset < end || e.Length <= 0 || e.Length > in.Size-e.Offset {
-			return fmt.Errorf("%s: the extent at byte %d is out of order or out of range", in.Name, e.Offset)
-		}
-		if end = e.Offset + e.Length; e.Offset%BlockSize != 0 || end%BlockSize != 0 && end != in.Size {
-			return fmt.Errorf("%s: the extent at byte %d is not made of %d-byte blocks", in.Name, e.Offset, BlockSize)
 		}
 	}
-	return CheckName(in.Name)
+	return total
 }
 
-// A crew is the workers of one Build.
-type crew struct {
-	newScratch func() (Scratch, error)
-	workers    []*worker
+// chunkSizeFor gives a huge layer larger chunks, so that its index stays small.
+func chunkSizeFor(dataSize int64) int {
+	const enoughChunks = 1 << 20
+	size := ChunkSize
+	for size < MaxChunkSize && dataSize/int64(size) > enoughChunks {
+		size *= 2
+	}
+	return size
 }
 
-// hire adds workers until there are n.
-func (c *crew) hire(n int) error {
-	for len(c.workers) < n {
-		scratch, err := c.newScratch()
+// A buildJob is one layer in the making.
+type buildJob struct {
+	Builder
+	object  *Object
+	index   *index
+	blocks  blockTable
+	workers []*worker
+}
+
+func (b Builder) begin(dataSize int64) *buildJob {
+	job := &buildJob{Builder: b, object: &Object{}, index: &index{}}
+	job.chunkSize = cmp.Or(b.chunkSize, chunkSizeFor(dataSize))
+	var ancestors []Key
+	if b.Parent != nil {
+		for _, x := range b.Parent.indexes {
+			ancestors = append(ancestors, x.key)
+			job.Encrypt = job.Encrypt || x.encrypted
+		}
+	}
+	if job.Encrypt {
+		job.object.Key = newKey()
+		job.index.encrypted = true
+		job.index.sealer = newSealer(job.object.Key)
+		job.index.ancestors = ancestors
+	}
+	job.blocks = blockTable{index: job.index, numbers: map[Sum]uint32{}}
+	return job
+}
+
+func (job *buildJob) release() {
+	for _, w := range job.workers {
+		w.release()
+	}
+}
+
+// addWorkers adds workers until there are n.
+func (job *buildJob) addWorkers(n int) error {
+	for len(job.workers) < n {
+		scratch, err := job.NewScratch()
 		if err != nil {
 			return err
 		}
-		c.workers = append(c.workers, newWorker(scratch))
+		job.workers = append(job.workers, newWorker(job, scratch))
 	}
 	return nil
 }
 
-// pack has a file's shares packed in parallel, and returns the results in order.
-func (c *crew) pack(ctx context.Context, in *Input, progress func(int64)) ([]packer, error) {
-	todo := shares(in.Extents)
-	busy := max(1, min(cores(), len(todo)))
-	if err := c.hire(busy); err != nil {
-		return nil, err
+// sharesAtOnce bounds the memory for the sums that shares are compared with, to 8 MiB.
+const sharesAtOnce = 1024
+
+func (job *buildJob) addFile(ctx context.Context, in *Input) error {
+	v := &version{name: in.Name, size: in.Size, mode: in.mode()}
+	job.index.versions = append(job.index.versions, v)
+	for batch := range slices.Chunk(split(in, v), sharesAtOnce) {
+		err := loadSums(ctx, in, batch)
+		if err == nil {
+			err = job.pack(ctx, batch)
+		}
+		if err != nil {
+			return err
+		}
+		for i, s := range batch {
+			job.index.chunks = append(job.index.chunks, s.chunks...)
+			job.object.add(s.segments...)
+			batch[i] = nil
+		}
 	}
-	base, err := fetchBase(ctx, in.Base, &c.workers[0].spool)
+	return nil
+}
+
+// pack has the workers take the shares in order.
+func (job *buildJob) pack(ctx context.Context, shares []*share) error {
+	busy := min(cmp.Or(job.Workers, cores()), len(shares))
+	err := job.addWorkers(busy)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	packers := make([]packer, len(todo))
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for _, w := range c.workers[:busy] {
+	for _, w := range job.workers[:busy] {
 		group.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(taken.Add(1)) - 1
-				if i >= len(todo) {
+				if i >= len(shares) {
 					return nil
 				}
-				packers[i] = packer{in: in, base: base, progress: progress}
-				if err := packers[i].run(todo[i], w); err != nil {
+				err := w.pack(ctx, shares[i])
+				if err != nil {
 					return err
 				}
 			}
 			return context.Cause(ctx)
 		})
 	}
-	return packers, group.Wait()
+	return group.Wait()
 }
 
-// shareSize is how much one packer reads. No chunk spans two shares.
-const shareSize = 4 << 20
-
-// shares rounds extents up to whole blocks, and deals them out.
-func shares(extents []Extent) (all [][]extent) {
-	var room int64
-	for _, e := range extents {
-		for from, to := e.Offset, RoundUp(e.Offset+e.Length); from < to; {
-			if room == 0 {
-				all, room = append(all, nil), shareSize
-			}
-			next := extent{from, to, zeros}
-			if !e.Zero {
-				next = extent{start: from, end: min(to, from+room)}
-				room -= next.end - from
-			}
-			all[len(all)-1] = append(all[len(all)-1], next)
-			from = next.end
+// finish puts the sums and the tail behind the chunks.
+func (job *buildJob) finish() (*Object, error) {
+	if len(job.blocks.page) > 0 {
+		err := job.blocks.endPage(&job.workers[0].spool)
+		if err != nil {
+			return nil, err
 		}
 	}
-	return all
-}
-
-// appendExtent joins e to the last extent, if they touch and are alike.
-func appendExtent(extents []extent, e extent) []extent {
-	if n := len(extents) - 1; n >= 0 && extents[n].end == e.start && extents[n].at == e.at {
-		extents[n].end = e.end
-		return extents
+	slices.SortFunc(job.index.versions, func(a, b *version) int { return strings.Compare(a.name, b.name) })
+	tail := job.index.encodeTail()
+	if len(tail) > maxTail {
+		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
 	}
-	return append(extents, e)
+	o := job.object
+	o.add(job.blocks.pages...)
+	o.add(segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})
+	o.Kind = job.index.kind()
+	o.IndexCost = job.index.cost()
+	return o, nil
 }

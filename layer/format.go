@@ -1,7 +1,7 @@
 // Package layer is the format of layers that hold files, such as a VM's
 // memory, disk and state. docs/layer-format.md describes it byte by byte.
 //
-// Build makes a layer. Open merges a chain of them into Images, any range of
+// A Builder makes a layer. Open merges a chain of them into Images, any range of
 // which can be read and verified alone.
 package layer
 
@@ -16,23 +16,34 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 const (
 	// BlockSize is the unit in which files are compared and stored.
 	BlockSize = 4 << 10
-	// ChunkSize is the most that is compressed and verified together.
-	ChunkSize = 64 * BlockSize
+	// ChunkSize is how much a Builder compresses together, unless the layer is huge.
+	ChunkSize = 16 * BlockSize
+	// MaxChunkSize is the most that any chunk decodes to.
+	MaxChunkSize = 64 * BlockSize
+
+	// HiddenPrefix begins the names of the files that are Tidemark's own.
+	HiddenPrefix = ".tidemark."
 
 	maxFileSize = 1 << 50
+	maxBlocks   = 1<<32 - 1
 	maxName     = 255
 	maxTail     = 256 << 20
 	sumSize     = 16
+	// sumsPerPage is how many sums of blocks are verified together.
+	sumsPerPage = 256
 
-	// The version is in both, so that a reader refuses a layer before it fetches any of it.
-	kindPrefix = "files1:"
-	magic      = "TMF1"
-	footerSize = 4 + len(magic)
+	// The version is in the kind too, so that a reader refuses a layer before it fetches any of it.
+	clearKind     = "files2:"
+	encryptedKind = "files2+aes:"
+	magic         = "TMF2"
+	footerSize    = 4 + len(magic)
 )
 
 var (
@@ -42,34 +53,81 @@ var (
 	ErrForeign = errors.New("the layer is not in a known file format")
 	// ErrChanged means that a file was written to while a layer was made of it.
 	ErrChanged = errors.New("the file changed while it was being read")
+	// ErrKey means that a layer is encrypted, and its key is missing or wrong.
+	ErrKey = errors.New("the layer's key is missing or wrong")
 )
 
 func corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
 
-// A sum is the first half of a SHA-256.
-type sum [sumSize]byte
+// A Sum is the first half of a SHA-256.
+type Sum [sumSize]byte
 
-func sumOf(data []byte) sum {
+// SumOf returns the sum of some bytes, such as a block.
+func SumOf(data []byte) Sum {
 	whole := sha256.Sum256(data)
-	return sum(whole[:sumSize])
+	return Sum(whole[:sumSize])
 }
 
-// kindOf names a layer's tail. The catalog keeps the kind, so it vouches for
-// the index, which vouches for each chunk.
-func kindOf(tail []byte) string {
-	s := sumOf(tail)
-	return kindPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(s[:], uint32(len(tail))))
+// A descriptor is what a layer's kind says. The catalog keeps the kind, so it
+// vouches for the tail, which vouches for everything else.
+type descriptor struct {
+	encrypted bool
+	tailSum   Sum
+	tailSize  int64
+	blocks    int64
 }
 
-func tailSize(kind string) (int64, error) {
-	text, ok := strings.CutPrefix(kind, kindPrefix)
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if !ok || err != nil || len(raw) != sumSize+4 {
-		return 0, fmt.Errorf("%w: its kind is %q", ErrForeign, kind)
+func (d descriptor) kind() string {
+	raw := binary.BigEndian.AppendUint32(d.tailSum[:], uint32(d.tailSize))
+	raw = binary.BigEndian.AppendUint32(raw, uint32(d.blocks))
+	if d.encrypted {
+		return encryptedKind + base64.RawURLEncoding.EncodeToString(raw)
 	}
-	return int64(binary.BigEndian.Uint32(raw[sumSize:])), nil
+	return clearKind + base64.RawURLEncoding.EncodeToString(raw)
+}
+
+func parseKind(kind string) (descriptor, error) {
+	prefix, text, _ := strings.Cut(kind, ":")
+	prefix += ":"
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if prefix != clearKind && prefix != encryptedKind || err != nil || len(raw) != sumSize+8 {
+		return descriptor{}, fmt.Errorf("%w: its kind is %q", ErrForeign, kind)
+	}
+	return descriptor{
+		encrypted: prefix == encryptedKind,
+		tailSum:   Sum(raw),
+		tailSize:  int64(binary.BigEndian.Uint32(raw[sumSize:])),
+		blocks:    int64(binary.BigEndian.Uint32(raw[sumSize+4:])),
+	}, nil
+}
+
+// overhead is what encryption adds to each chunk, to each page of sums and to the index.
+func (d descriptor) overhead() int64 {
+	if d.encrypted {
+		return sealOverhead
+	}
+	return 0
+}
+
+func (d descriptor) pages() int64 { return (d.blocks + sumsPerPage - 1) / sumsPerPage }
+
+// pageOffset returns the place of a page among the stored sums, or their end for the page after the last.
+func (d descriptor) pageOffset(page int64) int64 {
+	return min(page*sumsPerPage, d.blocks)*sumSize + page*d.overhead()
+}
+
+func (d descriptor) sumsSize() int64 { return d.pageOffset(d.pages()) }
+
+// Sections says how many bytes at the end of a layer's object are its tail, and
+// how many before those are the sums of its blocks. Both are 0 for a foreign layer.
+func Sections(spec *api.LayerSpec) (sums, tail int64) {
+	d, err := parseKind(spec.Kind)
+	if err != nil || d.sumsSize()+d.tailSize > spec.Size {
+		return 0, 0
+	}
+	return d.sumsSize(), d.tailSize
 }
 
 // CheckName refuses a name that is not safe as the last element of a path.
@@ -89,17 +147,21 @@ func RoundUp(offset int64) int64 { return RoundDown(offset + BlockSize - 1) }
 // cores bounds the memory that goes with each busy core.
 func cores() int { return min(runtime.GOMAXPROCS(0), 32) }
 
-// The options are constant and valid, so neither constructor can fail.
+// The options are constant and valid, so neither constructor can fail. A frame's
+// own checksum is of the decoded bytes, so it checks the compressor.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(ChunkSize), zstd.WithEncoderConcurrency(cores()))
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true),
+			zstd.WithWindowSize(MaxChunkSize), zstd.WithEncoderConcurrency(cores()))
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(ChunkSize), zstd.WithDecoderConcurrency(cores()))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxChunkSize), zstd.WithDecoderConcurrency(cores()))
 		return d
 	})
 )
 
-var chunkBuffers = sync.Pool{New: func() any { return new([ChunkSize]byte) }}
+// A chunkBuffer has room to spare, which lets the decoder copy in larger steps.
+type chunkBuffer [MaxChunkSize + 64]byte
+
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}

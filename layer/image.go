@@ -3,6 +3,7 @@ package layer
 import (
 	"iter"
 	"sort"
+	"strings"
 )
 
 // An Image is one file, as a whole chain has it.
@@ -14,6 +15,9 @@ type Image struct {
 	versions []*version // oldest first
 }
 
+// Hidden reports whether the file is Tidemark's own, and not one to show to users.
+func (m *Image) Hidden() bool { return strings.HasPrefix(m.Name, HiddenPrefix) }
+
 // A Piece is a range of an Image that comes from one place.
 type Piece struct {
 	Offset, Length int64
@@ -22,6 +26,9 @@ type Piece struct {
 	// Chunk has the bytes, after its first Skip. It is nil if they are zeros.
 	Chunk *Chunk
 	Skip  int64
+
+	// cut says that a newer layer shortened the file within the piece's last block.
+	cut bool
 }
 
 // Pieces says where a range of the file is, in order and without gaps. It
@@ -65,22 +72,26 @@ func (m *Image) inherit(i int, from, to int64, yield func(Piece) bool) bool {
 			from = end
 		}
 	}
-	return from == to || yield(Piece{Offset: from, Length: to - from, Layer: m.versions[i].layer})
+	return from == to || yield(Piece{Offset: from, Length: to - from, Layer: m.versions[i].index.depth})
 }
 
 // pieces yields a range that lies within e.
 func (v *version) pieces(e extent, from, to int64, yield func(Piece) bool) bool {
 	if e.at == zeros {
-		return yield(Piece{Offset: from, Length: to - from, Layer: v.layer})
+		return yield(Piece{Offset: from, Length: to - from, Layer: v.index.depth})
 	}
+	chunks := v.index.chunks
 	at := e.at + from - e.start
-	for n := sort.Search(len(v.chunks), func(n int) bool { return v.chunks[n].at > at }) - 1; from < to; n++ {
-		c := &v.chunks[n]
-		length := min(to-from, c.at+c.Size-at)
-		if !yield(Piece{Offset: from, Length: length, Layer: v.layer, Chunk: c, Skip: at - c.at}) {
+	for n := sort.Search(len(chunks), func(n int) bool { return chunks[n].start() > at }) - 1; from < to; n++ {
+		c := &chunks[n]
+		p := Piece{Offset: from, Layer: v.index.depth, Chunk: c, Skip: at - c.start()}
+		p.Length = min(to-from, int64(c.Size)-p.Skip)
+		from += p.Length
+		at += p.Length
+		p.cut = from%BlockSize != 0 && from != v.size
+		if !yield(p) {
 			return false
 		}
-		from, at = from+length, at+length
 	}
 	return true
 }

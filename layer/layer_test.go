@@ -3,7 +3,6 @@ package layer
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -22,6 +21,8 @@ type stack struct {
 	layers  []*api.Layer
 	objects [][]byte
 	onRead  func()
+	encrypt bool // the layers that are pushed
+	key     *Key // of the head
 }
 
 func (s *stack) Chain() []*api.Layer { return s.layers }
@@ -46,23 +47,41 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func build(t testing.TB, inputs ...Input) (*Object, error) {
+func newBuilder(t testing.TB) Builder {
 	dir := t.TempDir()
-	return Build(t.Context(), func() (Scratch, error) {
+	return Builder{NewScratch: func() (Scratch, error) {
 		scratch, err := os.CreateTemp(dir, "")
 		t.Cleanup(func() { scratch.Close() })
 		return scratch, err
-	}, nil, inputs...)
+	}}
+}
+
+func build(t testing.TB, inputs ...Input) (*Object, error) {
+	return newBuilder(t).Build(t.Context(), inputs...)
+}
+
+func (s *stack) addObject(o *Object) {
+	s.add(o.Kind, must(io.ReadAll(io.NewSectionReader(o, 0, o.Size+1))))
+	s.key = o.Key
+}
+
+func (s *stack) open(t testing.TB) *Chain {
+	return must(OpenWith(t.Context(), s, OpenOptions{Key: s.key}))
 }
 
 // push adds a layer, and returns its size.
 func (s *stack) push(t testing.TB, inputs ...Input) int64 {
-	o := must(build(t, inputs...))
-	s.add(o.Kind, must(io.ReadAll(io.NewSectionReader(o, 0, o.Size+1))))
+	b := newBuilder(t)
+	if s.encrypt {
+		b.Encrypt = true
+		b.Parent = s.open(t)
+	}
+	o := must(b.Build(t.Context(), inputs...))
+	s.addObject(o)
 	return o.Size
 }
 
-func (s *stack) image(t testing.TB) *Image { return must(Open(t.Context(), s)).Image("f") }
+func (s *stack) image(t testing.TB) *Image { return s.open(t).Image("f") }
 
 // all describes data as the whole content of the file "f".
 func all(data []byte, base *Image) Input {
@@ -119,13 +138,13 @@ func scribble(r *rand.Rand, data []byte) (extents []Extent) {
 func TestAChainReadsAsItsModel(t *testing.T) {
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		var s stack
+		s := stack{encrypt: seed%2 == 1}
 		var model []byte
 		for depth := range 10 {
 			size := len(model)
 			switch {
 			case depth == 0 || r.IntN(4) == 0:
-				size = r.IntN([]int{3 * BlockSize, 2 * ChunkSize, shareSize + 2*ChunkSize}[seed%3])
+				size = r.IntN([]int{3 * BlockSize, 2 * MaxChunkSize, 2*shareSize + 2*MaxChunkSize}[seed%3])
 			case r.IntN(2) == 0:
 				size = max(0, size+r.IntN(2*BlockSize)-BlockSize)
 			}
@@ -154,7 +173,7 @@ func TestOnlyChangedBlocksAreStored(t *testing.T) {
 	var s stack
 	data := noise(2*shareSize + 100)
 	s.push(t, all(data, nil))
-	if size := s.push(t, all(data, s.image(t))); size > 20 {
+	if size := s.push(t, all(data, s.image(t))); size > 24 {
 		t.Errorf("an unchanged file took %d bytes", size)
 	}
 	data[shareSize+5]++
@@ -188,15 +207,19 @@ func TestAllIndexesAreFetchedAtOnce(t *testing.T) {
 	s.image(t)
 }
 
-func TestEveryFlippedByteIsCaughtOrHarmless(t *testing.T) {
-	var s stack
+func TestEveryFlippedByteIsCaught(t *testing.T) {
+	flipEveryByte(t, stack{})
+	flipEveryByte(t, stack{encrypt: true})
+}
+
+func flipEveryByte(t *testing.T, s stack) {
 	data := bytes.Repeat([]byte("tide"), BlockSize)
 	s.push(t, all(data, nil))
 	s.push(t, Input{Name: "g", Size: BlockSize, Data: bytes.NewReader(noise(BlockSize)), Extents: []Extent{{Length: BlockSize}}})
 	want, scratch := map[string][]byte{"f": data, "g": noise(BlockSize)}, must(os.CreateTemp(t.TempDir(), ""))
 	defer scratch.Close()
 	use := func() error {
-		chain, err := Open(t.Context(), &s)
+		chain, err := OpenWith(t.Context(), &s, OpenOptions{Key: s.key})
 		if err != nil {
 			return err
 		}
@@ -209,7 +232,7 @@ func TestEveryFlippedByteIsCaughtOrHarmless(t *testing.T) {
 				t.Fatal("wrong bytes were returned")
 			}
 			// One share needs one file, and nothing is read from it afterwards.
-			if _, err := Build(t.Context(), func() (Scratch, error) { return scratch, nil }, nil, all(got, m)); err != nil {
+			if _, err := (Builder{NewScratch: func() (Scratch, error) { return scratch, nil }}).Build(t.Context(), all(got, m)); err != nil {
 				return err
 			}
 		}
@@ -218,7 +241,7 @@ func TestEveryFlippedByteIsCaughtOrHarmless(t *testing.T) {
 	for n, object := range s.objects {
 		for i := range object {
 			object[i] ^= 0xff
-			if err := use(); !errors.Is(err, ErrCorrupt) && (err != nil || n == 1) { // zstd ignores a few bits
+			if err := use(); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("byte %d of layer %d: got %v", i, n, err)
 			}
 			object[i] ^= 0xff
@@ -260,12 +283,14 @@ func TestBadInputsAreRefused(t *testing.T) {
 }
 
 // The example in docs/layer-format.md, which every later version must read.
-func TestVersion1StaysReadable(t *testing.T) {
+func TestVersion2StaysReadable(t *testing.T) {
 	var s stack
-	s.add("files1:3len7v6V8u-TaUvGUN-kyQAAACU", must(hex.DecodeString(
-		"28b52ffd60000f5d000018686900015403022ffa27"+"dbec3e293b1702f6de04a60c4081926c"+
-			"0101668480010201030002011520968a8ab0d489c854c2181da1cf4a81"+"0000001d544d4631")))
-	if got := must(read(s.image(t), 0, 1e6)); !bytes.Equal(got, append(make([]byte, 8192), "hi"...)) {
+	s.add("files2:jTEDhlxYC8Xf5WOG-Ae71QAAADoAAAAB", must(hex.DecodeString(
+		"28b52ffd64000f5d000018686900015403022ffa2774fc58de"+"dbec3e293b1702f6de04a60c4081926c"+
+			"00"+"010119b9367a06fe891b740cda554556fd5ee1"+"20968a8ab0d489c854c2181da1cf4a81"+
+			"010166008260"+"0301050004000600"+"00000032544d4632")))
+	block := append([]byte("hi"), make([]byte, BlockSize-2)...)
+	if got := must(read(s.image(t), 0, 1e6)); !bytes.Equal(got, slices.Concat(make([]byte, 8192), block, []byte("hi"))) {
 		t.Errorf("got %q", got)
 	}
 }
@@ -277,15 +302,22 @@ func FuzzReader(f *testing.F) {
 	seeds.push(f, all(data, nil))
 	seeds.push(f, Input{Name: "f", Size: 1e5, Data: bytes.NewReader(data), Extents: []Extent{{0, 4096, true}, {8192, 4096, false}}}, Input{Name: "g"})
 	for i, object := range seeds.objects {
-		body := len(object) - int(must(tailSize(seeds.layers[i].Spec.Kind)))
-		f.Add(object[:body], object[body:len(object)-footerSize])
+		d := must(parseKind(seeds.layers[i].Spec.Kind))
+		body := len(object) - int(d.tailSize)
+		f.Add(object[:body], object[body:len(object)-footerSize], uint32(d.blocks), false)
+		f.Add(object[:body], object[body:len(object)-footerSize], uint32(d.blocks), true)
 	}
-	f.Fuzz(func(t *testing.T, body, index []byte) {
-		tail := append(binary.BigEndian.AppendUint32(slices.Clone(index), uint32(len(index))), magic...)
+	f.Fuzz(func(t *testing.T, body, plain []byte, blocks uint32, encrypted bool) {
+		x := index{descriptor: descriptor{blocks: int64(blocks), encrypted: encrypted}}
 		var s stack
+		if encrypted {
+			s.key = &Key{1}
+			x.sealer = newSealer(s.key)
+		}
+		tail := x.finishTail(plain)
 		s.add(seeds.layers[0].Spec.Kind, seeds.objects[0])
-		s.add(kindOf(tail), slices.Concat(body, tail))
-		chain, err := Open(t.Context(), &s)
+		s.add(x.kind(), slices.Concat(body, tail))
+		chain, err := OpenWith(t.Context(), &s, OpenOptions{Key: s.key})
 		if err != nil {
 			if !errors.Is(err, ErrCorrupt) {
 				t.Fatal(err)
@@ -298,7 +330,12 @@ func FuzzReader(f *testing.F) {
 				if !errors.Is(err, ErrCorrupt) && int64(len(got)) != min(m.Size, ChunkSize) {
 					t.Fatalf("got %d bytes of %d, and %v", len(got), m.Size, err)
 				}
+				_, err = m.Sums(t.Context(), []Extent{{Offset: RoundDown(offset), Length: ChunkSize}})
+				if err != nil && !errors.Is(err, ErrCorrupt) {
+					t.Fatal(err)
+				}
 			}
 		}
+		chain.Usage()
 	})
 }

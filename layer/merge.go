@@ -2,79 +2,54 @@ package layer
 
 import (
 	"context"
-	"slices"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// Merge makes one layer that stands for the layers [from:] of a chain, on top of layer from-1.
+// Merge makes one layer that stands for the layers [from:] of a chain, on top of
+// layer from-1. It ignores b.Parent.
+//
+// It is a Build whose files are those of the chain, so the new layer has its
+// blocks in the order of the files again. It finds duplicates, and blocks that
+// have gone back to what layer from-1 has, from their sums, without reading them.
 func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, error) {
+	if from < 0 || from >= chain.Depth() {
+		return nil, fmt.Errorf("a chain of %d layers cannot be merged from layer %d", chain.Depth(), from)
+	}
+	b.Parent = chain.prefix(from)
+	b.Encrypt = b.Encrypt || chain.indexes[chain.Depth()-1].encrypted
+	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
+}
+
+// MergeSize returns how many bytes Merge will tell Progress of.
+func MergeSize(chain *Chain, from int) int64 {
+	return DataSize(mergeInputs(chain, chain.prefix(from)))
+}
+
+func mergeInputs(chain, below *Chain) []Input {
 	var inputs []Input
 	for _, m := range chain.Images() {
-		inputs = append(inputs, Input{Name: m.Name, Size: m.Size, Data: imageReader{ctx, m}, Extents: decidedAbove(m, from), Whole: from == 0})
-	}
-	below := &Chain{images: map[string]*Image{}}
-	below.assemble(chain.indexes[:from])
-	for name := range below.images {
-		if chain.Image(name) == nil {
-			inputs = append(inputs, Input{Name: name, Removed: true})
-		}
-	}
-	return b.Build(ctx, inputs...)
-}
-
-type imageReader struct {
-	ctx   context.Context
-	image *Image
-}
-
-func (r imageReader) ReadAt(p []byte, offset int64) (int, error) {
-	clear(p)
-	for piece := range r.image.Pieces(offset, int64(len(p))) {
-		if piece.Chunk == nil {
+		if m.versions[len(m.versions)-1].index.depth < below.Depth() {
 			continue
 		}
-		err := r.image.chain.Read(r.ctx, []*Chunk{piece.Chunk}, func(_ *Chunk, data []byte) error {
-			copy(p[piece.Offset-offset:][:piece.Length], data[piece.Skip:])
-			return nil
-		})
-		if err != nil {
-			return 0, err
+		base := below.Image(m.Name)
+		inputs = append(inputs, Input{Name: m.Name, Size: m.Size, Extents: decidedAbove(m, below.Depth()), Whole: base == nil, Base: base, from: m})
+	}
+	for _, m := range below.Images() {
+		if chain.Image(m.Name) == nil {
+			inputs = append(inputs, Input{Name: m.Name, Removed: true})
 		}
 	}
-	return len(p), nil
-}
-
-// A Sum identifies the content of a block.
-type Sum = sum
-
-// SumOf returns the sum of a whole block.
-func SumOf(block []byte) Sum { return sumOf(block) }
-
-// Sums returns the sum of each block of the extents, in their order. It is the
-// zero Sum where the file has no stored block.
-func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
-	var sums []Sum
-	for _, e := range extents {
-		data := make([]byte, RoundUp(e.Length))
-		_, err := imageReader{ctx, m}.ReadAt(data, e.Offset)
-		if err != nil {
-			return nil, err
-		}
-		for block := range slices.Chunk(data, BlockSize) {
-			var s Sum
-			if !slices.Equal(block, zeroBlock[:]) {
-				s = sumOf(block)
-			}
-			sums = append(sums, s)
-		}
-	}
-	return sums, nil
+	return inputs
 }
 
 // decidedAbove returns the blocks of a file that the kept layers alone would get wrong.
 func decidedAbove(m *Image, kept int) (extents []Extent) {
 	var end int64
 	add := func(from, to int64, zero bool) {
-		from, to = max(from, end), min(to, m.Size)
+		from = max(from, end)
+		to = min(to, m.Size)
 		switch n := len(extents) - 1; {
 		case from >= to:
 			return
@@ -93,4 +68,94 @@ func decidedAbove(m *Image, kept int) (extents []Extent) {
 		}
 	}
 	return extents
+}
+
+// sumCutBlock returns the sum of a block for which the chain has none, or the zero Sum for zeros.
+func sumCutBlock(ctx context.Context, m *Image, offset int64) (Sum, error) {
+	var block [BlockSize]byte
+	for p := range m.Pieces(offset, BlockSize) {
+		if p.Chunk == nil {
+			continue
+		}
+		err := m.chain.Read(ctx, []*Chunk{p.Chunk}, func(_ *Chunk, data []byte) error {
+			copy(block[p.Offset-offset:][:p.Length], data[p.Skip:])
+			return nil
+		})
+		if err != nil {
+			return Sum{}, err
+		}
+	}
+	return sumUnlessZero(block[:]), nil
+}
+
+// A blockUse says which of a worker's blocks a part of a chunk is for.
+type blockUse struct {
+	slot         int
+	skip, length int64
+}
+
+// parallelMergeReads is how many requests one worker of a merge makes at once.
+const parallelMergeReads = 16
+
+// gather fetches the new blocks of a share of a merge into the worker's slots. A
+// chunk that is wanted whole is not decompressed: its payload takes its slots.
+func (w *worker) gather(ctx context.Context, m *Image) error {
+	uses := map[*Chunk][]blockUse{}
+	var chunks []*Chunk
+	for slot, b := range w.blocks {
+		for p := range m.Pieces(b.offset, BlockSize) {
+			if p.Chunk == nil {
+				continue
+			}
+			if uses[p.Chunk] == nil {
+				chunks = append(chunks, p.Chunk)
+			}
+			uses[p.Chunk] = append(uses[p.Chunk], blockUse{slot, p.Skip, p.Length})
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelMergeReads)
+	for run := range Runs(SortChunks(chunks), shareSize/2, m.chain.maxGap()) {
+		group.Go(func() error {
+			return m.chain.readPayloads(ctx, run, func(c *Chunk, payload []byte) error {
+				return w.place(m.chain, c, payload, uses[c])
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// place puts what is wanted of a chunk into the worker's slots.
+func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) error {
+	if int(c.Size) >= w.job.chunkSize && isWhole(c, uses) {
+		copy(w.slot(uses[0].slot)[:c.Size], payload)
+		w.blocks[uses[0].slot].copied = &copiedChunk{size: int(c.Size), payloadSize: len(payload), sum: c.sum}
+		return nil
+	}
+	buf := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buf)
+	data, err := chain.decompress(c, buf[:], payload)
+	if err != nil {
+		return err
+	}
+	for _, use := range uses {
+		block := w.slot(use.slot)
+		copy(block, data[use.skip:][:use.length])
+		clear(block[use.length:])
+		// The sum of the new chunk may rest on this one, and a wrong one would make it unreadable.
+		if SumOf(block) != w.blocks[use.slot].sum {
+			return chain.blame(c.Layer(), corrupt("a block of the chunk at byte %d does not match its sum", c.Offset))
+		}
+	}
+	return nil
+}
+
+// isWhole reports whether all of a chunk is wanted, in its order and in adjacent slots.
+func isWhole(c *Chunk, uses []blockUse) bool {
+	for i, use := range uses {
+		if use != (blockUse{uses[0].slot + i, int64(i) * BlockSize, BlockSize}) {
+			return false
+		}
+	}
+	return len(uses)*BlockSize == int(c.Size)
 }

@@ -15,13 +15,14 @@ type Object struct {
 	Size int64
 	// IndexCost is how much of a chain's budget for indexes the layer takes.
 	IndexCost int64
+	// Key opens the layer and its ancestors. It is nil if the layer is in the clear.
+	Key *Key
 
 	segments []segment
-	tail     []byte
 }
 
 // A segment is a range of an Object. It is in scratch space, or it is a chunk
-// that did not shrink, and is read from its file again.
+// in the clear that did not shrink, and is read from its file again.
 type segment struct {
 	offset, size int64
 
@@ -35,9 +36,9 @@ type segment struct {
 
 func (o *Object) add(segments ...segment) {
 	for _, s := range segments {
-		if s.offset = o.Size; s.size > 0 {
-			o.segments, o.Size = append(o.segments, s), o.Size+s.size
-		}
+		s.offset = o.Size
+		o.Size += s.size
+		o.segments = append(o.segments, s)
 	}
 }
 
@@ -69,7 +70,7 @@ func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (s *segment) reread(p []byte, skip int64) error {
 	if int64(len(p)) < s.size {
-		buf := chunkBuffers.Get().(*[ChunkSize]byte)
+		buf := chunkBuffers.Get().(*chunkBuffer)
 		defer chunkBuffers.Put(buf)
 		err := s.reread(buf[:s.size], 0)
 		copy(p, buf[skip:])

@@ -2,140 +2,287 @@ package layer
 
 import (
 	"bytes"
+	"context"
 	"hash/crc32"
 	"io"
+	"sync"
 )
 
-// A packer turns one share of a file into extents and chunks.
-type packer struct {
-	in       *Input
-	base     *base
-	progress func(int64)
-
-	extents     []extent
-	chunks      []Chunk
-	segments    []segment // one for each chunk
-	sumsSegment segment
-}
-
-// A worker is what the packers of one goroutine use in turn, so that they make no garbage.
+// A worker turns shares into extents and chunks, one after another.
 type worker struct {
+	job *buildJob
 	// The kernel takes the writes to one file one at a time, and slower than all cores compress.
 	spool
-
-	data   []byte   // the chunk that is begun, with room for the next read behind it
-	blocks []extent // where data is in the file
-	sums   []byte   // of all the share's blocks so far
-	packed []byte   // room for the chunk once it is compressed
+	*workspace
 }
 
-func newWorker(scratch Scratch) *worker {
-	return &worker{
-		spool: spool{Scratch: scratch},
-		data:  make([]byte, 0, 2*ChunkSize),
-		sums:  make([]byte, 0, shareSize/BlockSize*sumSize),
+// A workspace is the memory that a worker uses for each share, so that it makes no garbage.
+type workspace struct {
+	data    [shareSize]byte // a slot for each block
+	changes []extent        // in the file's order: zeros, or one block that at finds in blocks
+	blocks  []pendingBlock  // one for each slot that is in use
+	packed  []byte          // a chunk, once it is compressed
+	stored  []byte          // chunks that are yet to be written to the spool
+}
+
+// A pendingBlock differs from the parent's, and is not zeros.
+type pendingBlock struct {
+	offset int64 // in the file
+	sum    Sum
+	// copied, if set, says that the slots from this one on have the payload of an older chunk.
+	copied *copiedChunk
+}
+
+type copiedChunk struct {
+	size, payloadSize int
+	sum               Sum
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func newWorker(job *buildJob, scratch Scratch) *worker {
+	return &worker{job: job, spool: spool{Scratch: scratch}, workspace: workspaces.Get().(*workspace)}
+}
+
+func (w *worker) release() { workspaces.Put(w.workspace) }
+
+func (w *worker) slot(n int) []byte { return w.data[n*BlockSize:][:BlockSize] }
+
+func (w *worker) pack(ctx context.Context, s *share) error {
+	err := w.findChanges(ctx, s)
+	if err != nil {
+		return err
 	}
+	if s.previous != nil {
+		select {
+		case <-s.previous:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	isNew, err := w.numberBlocks(s)
+	if err != nil {
+		return err
+	}
+	close(s.numbered)
+	w.dropDuplicates(s, isNew)
+	if s.in.from != nil {
+		err = w.gather(ctx, s.in.from)
+		if err != nil {
+			return err
+		}
+	}
+	return w.writeChunks(s)
 }
 
 var zeroBlock [BlockSize]byte
 
-func (p *packer) run(share []extent, w *worker) (err error) {
-	w.sums = w.sums[:0]
-	for _, e := range share {
-		if e.at == zeros {
-			p.addZeros(e.start, e.end)
-			continue
-		}
-		for from := e.start; from < e.end; from += ChunkSize {
-			if err := p.addBlocks(w, from, min(ChunkSize, e.end-from)); err != nil {
-				return err
-			}
-		}
+func sumUnlessZero(block []byte) Sum {
+	if bytes.Equal(block, zeroBlock[:]) {
+		return Sum{}
 	}
-	if err := p.flush(w); err != nil {
-		return err
-	}
-	p.sumsSegment, err = w.add(w.sums)
-	return err
+	return SumOf(block)
 }
 
-// addZeros records zeros, except where a hole would read as zeros too.
-func (p *packer) addZeros(from, to int64) {
-	switch {
-	case p.in.Whole:
-	case p.in.Base == nil:
-		p.extents = appendExtent(p.extents, extent{from, to, zeros})
-	default:
-		for piece := range p.in.Base.Pieces(from, to-from) {
-			if piece.Chunk != nil {
-				p.extents = appendExtent(p.extents, extent{piece.Offset, RoundUp(piece.Offset + piece.Length), zeros})
-			}
-		}
-	}
-}
-
-// addBlocks reads some blocks, and keeps those that it must. It reads them to
-// the end of the chunk, so that none is moved unless one before it is dropped.
-func (p *packer) addBlocks(w *worker, offset, length int64) error {
-	buf, inFile := w.data[len(w.data):][:length], min(length, p.in.Size-offset)
-	if err := p.in.read(buf, offset); err != nil {
-		return err
-	}
-	old, err := p.base.sums(offset, inFile)
-	if err != nil {
-		return err
-	}
-	for i := range len(buf) / BlockSize {
-		block, at := buf[i*BlockSize:][:BlockSize], offset+int64(i)*BlockSize
-		if bytes.Equal(block, zeroBlock[:]) {
-			p.addZeros(at, at+BlockSize)
+// findChanges compares a share with the parent. Except in a merge, it leaves the changed blocks in their slots.
+func (w *worker) findChanges(ctx context.Context, s *share) error {
+	w.changes = w.changes[:0]
+	w.blocks = w.blocks[:0]
+	seen := 0
+	for _, e := range s.extents {
+		end := e.Offset + e.Length
+		if e.Zero {
+			w.addZeros(s.in, e.Offset, end)
 			continue
 		}
-		s := sumOf(block)
-		if s == old[i] {
-			continue
-		}
-		e := extent{start: at, end: at + BlockSize}
-		p.extents, w.blocks = appendExtent(p.extents, e), appendExtent(w.blocks, e)
-		w.data, w.sums = append(w.data, block...), append(w.sums, s[:]...)
-		if len(w.data) == ChunkSize {
-			if err := p.flush(w); err != nil {
+		// A step is small enough to be hashed while it is still in the processor's cache.
+		for from := e.Offset; from < end; from += MaxChunkSize {
+			length := min(MaxChunkSize, end-from)
+			err := w.compare(ctx, s, from, length, seen)
+			if err != nil {
 				return err
 			}
+			seen += int(length / BlockSize)
+			if w.job.Progress != nil {
+				w.job.Progress(min(length, s.in.Size-from))
+			}
 		}
-	}
-	if p.progress != nil {
-		p.progress(inFile)
 	}
 	return nil
 }
 
-// flush ends a chunk. One that hardly shrinks is stored as it is, and needs no scratch space.
-func (p *packer) flush(w *worker) (err error) {
-	if len(w.data) == 0 {
+// compare goes through a range, before which the share has so many blocks. It
+// reads into the free slots, so no block is moved unless one before it is dropped.
+func (w *worker) compare(ctx context.Context, s *share, offset, length int64, seen int) error {
+	first := len(w.blocks)
+	merging := s.in.from != nil
+	if !merging {
+		err := s.in.read(w.data[first*BlockSize:][:length], offset)
+		if err != nil {
+			return err
+		}
+	}
+	for i := range int(length / BlockSize) {
+		at := offset + int64(i)*BlockSize
+		var sum Sum
+		var err error
+		switch {
+		case !merging:
+			sum = sumUnlessZero(w.slot(first + i))
+		case s.ownSums[seen+i] != Sum{}:
+			sum = s.ownSums[seen+i]
+		default:
+			sum, err = sumCutBlock(ctx, s.in.from, at)
+		}
+		switch {
+		case err != nil:
+			return err
+		case sum == Sum{}:
+			w.addZeros(s.in, at, at+BlockSize)
+		case s.in.Base == nil || sum != s.baseSums[seen+i]:
+			if !merging && len(w.blocks) != first+i {
+				copy(w.slot(len(w.blocks)), w.slot(first+i))
+			}
+			w.changes = append(w.changes, extent{at, at + BlockSize, int64(len(w.blocks))})
+			w.blocks = append(w.blocks, pendingBlock{offset: at, sum: sum})
+		}
+	}
+	return nil
+}
+
+// addZeros records zeros, except where a hole would read as zeros too.
+func (w *worker) addZeros(in *Input, from, to int64) {
+	switch {
+	case in.Whole:
+	case in.Base == nil:
+		w.changes = appendExtent(w.changes, extent{from, to, zeros})
+	default:
+		for piece := range in.Base.Pieces(from, to-from) {
+			if piece.Chunk != nil {
+				w.changes = appendExtent(w.changes, extent{piece.Offset, RoundUp(piece.Offset + piece.Length), zeros})
+			}
+		}
+	}
+}
+
+// numberBlocks adds the share's extents to its file, and says which of its
+// blocks the layer does not have yet. Only one worker at a time may call it.
+func (w *worker) numberBlocks(s *share) ([]bool, error) {
+	isNew := make([]bool, len(w.blocks))
+	for _, e := range w.changes {
+		if e.at != zeros {
+			number, fresh, err := w.job.blocks.number(w.blocks[e.at].sum, &w.spool)
+			if err != nil {
+				return nil, err
+			}
+			isNew[e.at] = fresh
+			e.at = number * BlockSize
+		}
+		s.version.extents = appendExtent(s.version.extents, e)
+	}
+	return isNew, nil
+}
+
+// appendExtent joins e to the last extent if it continues that one, both in the file and in the layer.
+func appendExtent(extents []extent, e extent) []extent {
+	if len(extents) == 0 {
+		return append(extents, e)
+	}
+	last := &extents[len(extents)-1]
+	next := last.at
+	if next != zeros {
+		next += last.end - last.start
+	}
+	if last.end != e.start || next != e.at {
+		return append(extents, e)
+	}
+	last.end = e.end
+	return extents
+}
+
+func (w *worker) dropDuplicates(s *share, isNew []bool) {
+	kept := 0
+	for i, b := range w.blocks {
+		if !isNew[i] {
+			continue
+		}
+		if kept != i && s.in.from == nil {
+			copy(w.slot(kept), w.slot(i))
+		}
+		w.blocks[kept] = b
+		kept++
+	}
+	w.blocks = w.blocks[:kept]
+}
+
+// writeChunks stores the blocks in the slots.
+func (w *worker) writeChunks(s *share) error {
+	w.stored = w.stored[:0]
+	for first := 0; first < len(w.blocks); {
+		c, payload := w.nextChunk(first)
+		blocks := w.blocks[first:][:c.Size/BlockSize]
+		first += len(blocks)
+		c.Stored = int32(len(payload)) + int32(w.job.index.overhead())
+		s.chunks = append(s.chunks, c)
+		// An encrypted chunk is always spooled, so that it is encrypted only once, whatever happens to its file.
+		spooled := c.Stored != c.Size || w.job.Encrypt || s.in.from != nil
+		if spooled {
+			w.stored = w.job.index.seal(w.stored, payload)
+		}
+		if !spooled || len(w.stored) >= MaxChunkSize {
+			err := w.flush(s)
+			if err != nil {
+				return err
+			}
+		}
+		if !spooled {
+			s.segments = append(s.segments, segmentInFile(s.in, blocks, payload))
+		}
+	}
+	return w.flush(s)
+}
+
+// nextChunk makes a chunk of the slots from first on. One that hardly shrinks is left as it is.
+func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
+	copied := w.blocks[first].copied
+	if copied != nil {
+		return Chunk{Size: int32(copied.size), sum: copied.sum}, w.data[first*BlockSize:][:copied.payloadSize]
+	}
+	end := first + 1
+	for end < len(w.blocks) && (end-first)*BlockSize < w.job.chunkSize && w.blocks[end].copied == nil {
+		end++
+	}
+	data := w.data[first*BlockSize : end*BlockSize]
+	if !isNoise(data) {
+		w.packed = encoder().EncodeAll(data, w.packed[:0])
+		if len(w.packed) < len(data)-len(data)/32 {
+			return Chunk{Size: int32(len(data)), sum: SumOf(w.packed)}, w.packed
+		}
+	}
+	sums := make([]byte, 0, MaxChunkSize/BlockSize*sumSize)
+	for _, b := range w.blocks[first:end] {
+		sums = append(sums, b.sum[:]...)
+	}
+	return Chunk{Size: int32(len(data)), sum: SumOf(sums)}, data
+}
+
+func (w *worker) flush(s *share) error {
+	if len(w.stored) == 0 {
 		return nil
 	}
-	c := Chunk{Size: int64(len(w.data))}
-	c.sum = sumOf(w.sums[int64(len(w.sums))-c.sumsSize():])
-	s := segment{size: c.Size, in: p.in, blocks: w.blocks}
-	if w.compress() {
-		s, err = w.add(w.packed)
-	} else {
-		s.crc = crc32.ChecksumIEEE(w.data)
-	}
-	c.Stored = s.size
-	p.chunks, p.segments = append(p.chunks, c), append(p.segments, s)
-	w.data, w.blocks = w.data[:0], nil
+	written, err := w.add(w.stored)
+	s.segments = append(s.segments, written)
+	w.stored = w.stored[:0]
 	return err
 }
 
-// compress reports whether the chunk is now in packed, and is shorter by enough.
-func (w *worker) compress() bool {
-	if isNoise(w.data) {
-		return false
+// segmentInFile describes a chunk that needs no scratch space, because it can be read again.
+func segmentInFile(in *Input, blocks []pendingBlock, data []byte) segment {
+	s := segment{size: int64(len(data)), in: in, crc: crc32.ChecksumIEEE(data)}
+	for i, b := range blocks {
+		s.blocks = appendExtent(s.blocks, extent{b.offset, b.offset + BlockSize, int64(i) * BlockSize})
 	}
-	w.packed = encoder().EncodeAll(w.data, w.packed[:0])
-	return len(w.packed) < len(w.data)-len(w.data)/32
+	return s
 }
 
 // read fills p with whole blocks. The file's last block is padded with zeros.

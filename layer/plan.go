@@ -12,25 +12,6 @@ const (
 	Forced
 )
 
-// A Usage says how many stored bytes some layers have, and how many of those can still be read.
-type Usage struct{ Stored, Visible int64 }
-
-// Usage returns that of each layer.
-func (c *Chain) Usage() []Usage {
-	usage := make([]Usage, c.Depth())
-	for i, l := range c.source.Chain() {
-		usage[i].Stored = l.Spec.Size
-	}
-	for _, m := range c.images {
-		for p := range m.Pieces(0, m.Size) {
-			if p.Chunk != nil {
-				usage[p.Layer].Visible += p.Length * p.Chunk.Stored / p.Chunk.Size
-			}
-		}
-	}
-	return usage
-}
-
 // PlanMerge says whether to merge the layers [from:] of a chain. Other snapshots
 // share its first layers, as many as shared says.
 func PlanMerge(chain *Chain, shared int, urgency Urgency) (from int, ok bool) {

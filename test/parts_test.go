@@ -24,7 +24,7 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/parts"
 	"github.com/tidemark/tidemark/internal/store"
-	"github.com/tidemark/tidemark/lazy"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 func TestParts(t *testing.T) {
@@ -284,12 +284,13 @@ func lazyReadsCrossParts(w *world) {
 	data := noise(1500 << 10)
 	snapshot := w.cli(0, "push", "--part-size", "65536", "disk="+w.file(data))
 	hold := w.pin(snapshot)
-	opened, err := lazy.Open(w.ctx, hold, lazy.Options{})
+	layers, err := cache.Open("", cache.Options{})
+	w.check(err)
+	opened, err := layers.OpenChain(w.ctx, hold)
 	w.check(err)
 	got := make([]byte, len(data))
-	_, err = opened.File("disk").ReadAt(got, 0)
-	opened.Close()
-	w.check(errors.Join(err, hold.Release(w.ctx)))
+	err = opened.ReadAt(w.ctx, "disk", got, 0)
+	w.check(errors.Join(err, layers.Close(), hold.Release(w.ctx)))
 	w.expect(bytes.Equal(got, data), "other bytes in the lazy file")
 
 	l := hold.Chain()[0]

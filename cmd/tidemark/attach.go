@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"os"
@@ -22,12 +23,13 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/nbd"
-	"github.com/tidemark/tidemark/lazy"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 type attachment struct {
 	*remote
 	socket, listen string
+	cacheDir       string
 	cacheMiB       uint32
 	giveUpAfter    time.Duration
 
@@ -71,7 +73,8 @@ only you can enter.`,
 	a.holdsWhileRunning(cmd)
 	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
 	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
-	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", lazy.DefaultCache>>20, "how much of what was read to keep in memory")
+	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", 256, "how much of what was read to keep in memory")
+	cmd.Flags().StringVar(&a.cacheDir, "cache", "", "keep what was read in the cache in this `DIR` too, which the agent and others may share")
 	cmd.Flags().DurationVar(&a.giveUpAfter, "give-up-after", 0, "fail a read whose bytes have been missing or wrong for this long; 0 is never")
 	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
 	root.AddCommand(cmd)
@@ -82,15 +85,20 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
+	layers, err := cache.Open(a.cacheDir, cache.Options{MemoryBytes: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
+	if err != nil {
+		return err
+	}
+	defer layers.Close()
 	hold, err := a.hold(starting, target)
 	if err != nil {
 		return err
 	}
 	source := &lastingHold{serving: serving}
 	source.current.Store(hold)
-	snapshot, err := lazy.Open(starting, source, lazy.Options{Cache: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
+	chain, err := layers.OpenChain(starting, hold)
 	if err == nil {
-		err = a.serve(serving, snapshot, names)
+		err = a.serve(serving, chain, names)
 	}
 	if isHold(target) {
 		return err
@@ -109,18 +117,19 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 }
 
 // serve returns when ctx ends, or the hold turns out to have.
-func (a *attachment) serve(ctx context.Context, snapshot *lazy.Snapshot, names []string) error {
+func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []string) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	context.AfterFunc(ctx, snapshot.Close) // which frees the reads that wait for the store
 	if len(names) == 0 {
-		for _, file := range snapshot.Files() {
-			names = append(names, file.Name())
+		for _, image := range chain.Layers().Images() {
+			if !image.Hidden() {
+				names = append(names, image.Name)
+			}
 		}
 	}
 	exports := map[string]nbd.Export{}
 	for _, name := range names {
-		file := snapshot.File(name)
+		file := chain.File(ctx, name)
 		if file == nil {
 			return fmt.Errorf("%w: the snapshot has no file named %s", api.NotFound, name)
 		}
@@ -195,14 +204,14 @@ func (a *attachment) announce(uri url.URL, names []string, exports map[string]nb
 
 // A heldFile reports a read that finds the hold gone.
 type heldFile struct {
-	*lazy.File
+	*io.SectionReader
 	lost    func(error)
 	awaited *atomic.Bool // cleared by the first read
 }
 
 func (f heldFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.awaited.Store(false)
-	n, err := f.File.ReadAt(p, offset)
+	n, err := f.SectionReader.ReadAt(p, offset)
 	if errors.Is(err, client.ErrReleased) {
 		f.lost(err)
 	}

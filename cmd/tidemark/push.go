@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,12 +15,14 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 func init() {
 	var o files.PushOptions
 	var diffs []string
 	var keepHold bool
+	var cacheDir string
 	cmd := &cobra.Command{
 		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff NAME=FILE]... NAME=FILE...",
 		Short: "Store files as a snapshot, and print its ID",
@@ -30,7 +34,8 @@ A VM that holds a chain should give its hold, or the held layer, as the parent.
 That works even if the snapshot that it started from has been deleted.
 With --hold, push also prints a hold on the new chain, to be the next parent.
 
-Compressed data waits in $TMPDIR until it is uploaded.`,
+Compressed data waits in $TMPDIR until it is uploaded. The chain's indexes are kept
+in a cache, so that the next push on this machine need not fetch them again.`,
 		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
   tidemark push --parent $BASE --diff memory=mem.diff disk=rootfs.img state=vm.state`,
 	}
@@ -45,6 +50,11 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 		if err != nil {
 			return err
 		}
+		o.Cache, err = openPushCache(ctx, r, cacheDir)
+		if err != nil {
+			return err
+		}
+		defer o.Cache.Close()
 		var hold *client.Hold
 		if keepHold {
 			o.OnHold = func(h *client.Hold) { hold = h }
@@ -68,8 +78,27 @@ Compressed data waits in $TMPDIR until it is uploaded.`,
 	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
+	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
 	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
 	root.AddCommand(cmd)
+}
+
+// pushCacheBytes has room for the sums of 50 GiB of files.
+const pushCacheBytes = 256 << 20
+
+// openPushCache opens the cache in dir, or else one beside the journals of holds.
+func openPushCache(ctx context.Context, r *remote, dir string) (*cache.Cache, error) {
+	// No guest waits for a push, so a damaged parent is an error at once.
+	o := cache.Options{GiveUpAfter: time.Nanosecond, NoHedging: true}
+	if dir != "" {
+		return cache.Open(dir, o)
+	}
+	journals, err := r.journalDir(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o.DiskBytes = pushCacheBytes
+	return cache.Open(filepath.Join(filepath.Dir(journals), "cache"), o)
 }
 
 func parseFiles(whole, diffs []string) (all []files.File, err error) {

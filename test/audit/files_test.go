@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/lazy"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 const block = 4096
@@ -157,15 +157,17 @@ type vm struct {
 	*audit
 	holder string
 	hold   *client.Hold
-	disks  *lazy.Snapshot
+	cache  *cache.Cache
+	disks  *cache.Chain
 	files  contents
 }
 
-func (l *lineage) open(holder string, cache int64) *vm {
-	v, e := &vm{audit: l.audit, holder: holder, files: l.files}, l.begin(event{Op: "call", Name: "lazy.Open"})
+func (l *lineage) open(holder string, cacheBytes int64) *vm {
+	v, e := &vm{audit: l.audit, holder: holder, files: l.files}, l.begin(event{Op: "call", Name: "cache.OpenChain"})
 	var err error
+	v.cache, _ = cache.Open("", cache.Options{MemoryBytes: cacheBytes}) // without a directory it cannot fail
 	if v.hold, err = l.sdk.Host(holder).Pin(l.ctx, l.snapshot); err == nil {
-		v.disks, err = lazy.Open(l.ctx, v.hold, lazy.Options{Cache: cache})
+		v.disks, err = v.cache.OpenChain(l.ctx, v.hold)
 	}
 	if e.Err = message(err); l.end(e).Err != "" {
 		return nil
@@ -178,7 +180,7 @@ func (v *vm) read() (ok bool) {
 	from := rand.N(len(v.files[name]))
 	want := v.files[name][from:min(len(v.files[name]), from+1+rand.N(600<<10))]
 	e, got := v.begin(event{Op: "lazy", Holder: v.holder, Name: name, Want: digest(want)}), bytes.Repeat([]byte{1}, len(want))
-	_, err := v.disks.File(name).ReadAt(got, int64(from))
+	err := v.disks.ReadAt(v.ctx, name, got, int64(from))
 	if e.Got, e.Err = digest(got), message(err); errors.Is(err, client.ErrReleased) {
 		e.Err = "released"
 	}
@@ -186,7 +188,7 @@ func (v *vm) read() (ok bool) {
 }
 
 func (v *vm) close() {
-	v.disks.Close()
+	v.cache.Close()
 	v.note(event{Op: "call", Name: "Hold.Release", Err: message(v.hold.Release(v.ctx))})
 }
 

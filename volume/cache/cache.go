@@ -1,116 +1,153 @@
-// Package cache is a host's one cache of layers.
+// Package cache reads the files of held chains on demand, through one bounded
+// cache for the whole host. docs/cache.md describes it.
+//
+//	c, err := cache.Open("/var/cache/tidemark", cache.Options{})
+//	hold, err := host.Pin(ctx, id)
+//	chain, err := c.OpenChain(ctx, hold)
+//	err = chain.ReadAt(ctx, "disk", p, offset)
+//
+// The cache keeps ranges of layers as the store has them, compressed and perhaps
+// encrypted. It trusts them no more than it trusts the store: package layer
+// verifies every byte on its way out, and wrong bytes are fetched again. So the
+// directory needs no locks and no syncs, and any number of processes may share it.
+//
+// A read waits for as long as the store is away or gives wrong answers, because
+// a guest bears a slow disk better than a failing one. If the holder is fenced,
+// reads give the right bytes for as long as those can be had, and then
+// client.ErrReleased.
 package cache
 
 import (
-	"context"
-	"fmt"
-	"io"
-	"io/fs"
+	"cmp"
 	"log/slog"
-	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/lazy"
+)
+
+// The defaults of Options.
+const (
+	DefaultDiskBytes   = 10 << 30
+	DefaultMemoryBytes = 64 << 20
+	DefaultReadAhead   = 16 << 20
 )
 
 // Options has sizes in bytes, of which zero means the default.
 type Options struct {
-	// DiskBytes bounds the directory.
+	// DiskBytes bounds the directory, which remembers it. The default is the last
+	// bound that the directory was given, or else DefaultDiskBytes.
 	DiskBytes int64
-	// MemoryBytes bounds the chunks that are kept in memory.
+	// MemoryBytes bounds the decoded chunks and the fetched ranges that are kept
+	// in memory. Requests that are under way take up to 64 MiB more for prefetches,
+	// and what the readers have asked for.
 	MemoryBytes int64
-	// IndexBytes bounds the decoded indexes of all open chains together.
+	// IndexBytes bounds the decoded indexes of all open chains together. The default is layer.DefaultIndexBudget.
 	IndexBytes int64
-	Log        *slog.Logger
+	// ReadAhead bounds how far fetching runs ahead of a sequential reader. Less than zero means not at all.
+	ReadAhead int64
+	// GiveUpAfter fails a read whose bytes the store has denied, or given wrong,
+	// for this long. With zero, only the end of the hold fails a read.
+	GiveUpAfter time.Duration
+	// NoHedging keeps a slow request from being made a second time.
+	NoHedging bool
+	Log       *slog.Logger
 }
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	mu   sync.Mutex
-	open []*lazy.Snapshot
+	options Options
+	disk    *disk
+	fetcher *fetcher
+	decoded *chunkCache
+	indexes *layer.IndexPool
+
+	readingAhead chan struct{} // has an element for each read-ahead that is under way
+	wrongReads   atomic.Int64
 }
 
-// Open returns the cache in dir.
-func Open(dir string, o Options) (*Cache, error) { return &Cache{}, nil }
-
-// Close ends all fetches.
-func (c *Cache) Close() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, s := range c.open {
-		s.Close()
+// Open returns the cache in dir, which it creates if it must. If dir is empty,
+// the cache has only its memory.
+func Open(dir string, o Options) (*Cache, error) {
+	o.Log = cmp.Or(o.Log, slog.Default())
+	o.MemoryBytes = max(0, cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
+	o.ReadAhead = cmp.Or(o.ReadAhead, DefaultReadAhead)
+	c := &Cache{readingAhead: make(chan struct{}, maxReadingAhead)}
+	// With a disk, fetched ranges are needed in memory only when it fails.
+	fetchedBytes := o.MemoryBytes / 4
+	if dir == "" {
+		fetchedBytes = o.MemoryBytes * 3 / 4
+		o.ReadAhead = min(o.ReadAhead, o.MemoryBytes/4)
+	} else {
+		var err error
+		c.disk, err = openDisk(dir, o.DiskBytes, o.Log)
+		if err != nil {
+			return nil, err
+		}
 	}
+	c.options = o
+	c.fetcher = newFetcher(c.disk, fetchedBytes, !o.NoHedging)
+	c.decoded = newChunkCache(o.MemoryBytes - fetchedBytes)
+	c.indexes = layer.NewIndexPool(cmp.Or(o.IndexBytes, layer.DefaultIndexBudget))
+	return c, nil
+}
+
+// Close ends all requests. Reads that wait for one, or would need one, fail with
+// fs.ErrClosed. It releases no hold.
+func (c *Cache) Close() error {
+	c.fetcher.close()
 	return nil
 }
 
-// Seed stores a layer that this host has built.
-func (c *Cache) Seed(l *api.Layer, object *layer.Object) {}
-
-// A Chain reads the files of a held chain through the cache. It needs no closing.
-type Chain struct {
-	cache    *Cache
-	layers   *layer.Chain
-	snapshot *lazy.Snapshot
+// Stats count from Open on, and only what this process did.
+type Stats struct {
+	// Requests and FetchedBytes are what was asked of the store, hedges included.
+	Requests, FetchedBytes int64
+	// Hedges are the requests that were made because another was slow.
+	Hedges int64
+	// WrongReads are the reads whose bytes, from the disk or the store, failed their check.
+	WrongReads int64
+	// DiskBytes is about how much the directory held at the last write.
+	DiskBytes int64
+	// DiskError says why the last write to the directory failed. It is nil if it succeeded.
+	DiskError error
 }
 
-// OpenChain reads the indexes of a chain. The hold must last as long as the Chain is used.
-func (c *Cache) OpenChain(ctx context.Context, hold layer.Source) (*Chain, error) {
-	snapshot, err := lazy.Open(ctx, hold, lazy.Options{Cache: 64 << 20})
-	if err != nil {
-		return nil, err
+// Stats returns the present counts.
+func (c *Cache) Stats() Stats {
+	s := c.fetcher.stats()
+	s.WrongReads = c.wrongReads.Load()
+	s.DiskBytes, s.DiskError = c.disk.state()
+	return s
+}
+
+// Seed stores a layer that this host has built, so that reading it takes no
+// request. Of a layer that would crowd out much else, it stores only the end.
+func (c *Cache) Seed(l *api.Layer, built *layer.Object) {
+	if c.disk != nil {
+		c.seedEnd(l, built, c.disk.limit/4)
 	}
-	c.mu.Lock()
-	c.open = append(c.open, snapshot)
-	c.mu.Unlock()
-	layers, err := layer.Open(ctx, hold)
-	return &Chain{c, layers, snapshot}, err
 }
 
-// Extend seeds the cache with an object, and returns the chain of hold, which ends with it.
-func (c *Chain) Extend(ctx context.Context, hold layer.Source, object *layer.Object) (*Chain, error) {
-	return c.cache.OpenChain(ctx, hold)
-}
-
-// Layers returns the chain's indexes.
-func (c *Chain) Layers() *layer.Chain { return c.layers }
-
-// ReadAt fills p from a file. The range must lie within the file.
-func (c *Chain) ReadAt(ctx context.Context, file string, p []byte, offset int64) error {
-	f := c.snapshot.File(file)
-	if f == nil {
-		return fmt.Errorf("%s: %w", file, fs.ErrNotExist)
+// SeedIndex is Seed for only what the next push needs: the index and the sums.
+func (c *Cache) SeedIndex(l *api.Layer, built *layer.Object) {
+	sums, tail := layer.Sections(l.Spec)
+	if c.disk != nil {
+		c.seedEnd(l, built, min(sums+tail, c.disk.limit/4))
 	}
-	_, err := f.ReadAt(p, offset)
-	if err == io.EOF {
-		return io.ErrUnexpectedEOF
-	}
-	return err
 }
 
-// Priority orders prefetches.
-type Priority int
-
-const (
-	// Soon is for bytes that a reader is about to need, such as a working set.
-	Soon Priority = iota
-	// Background is for bytes that may be needed some day.
-	Background
-)
-
-// Prefetch returns once the ranges of a file are in the cache.
-func (c *Chain) Prefetch(ctx context.Context, file string, ranges []layer.Extent, priority Priority) error {
-	buffer := make([]byte, 4<<20)
-	for _, r := range ranges {
-		for at := r.Offset; at < r.Offset+r.Length && ctx.Err() == nil; at += int64(len(buffer)) {
-			err := c.ReadAt(ctx, file, buffer[:min(int64(len(buffer)), r.Offset+r.Length-at)], at)
-			if err != nil && err != io.ErrUnexpectedEOF {
-				return err
-			}
+// seedEnd ignores errors, because whatever it leaves out will be fetched.
+func (c *Cache) seedEnd(l *api.Layer, built *layer.Object, length int64) {
+	id := objectIDOf(l)
+	start := max(0, built.Size-length) / pageSize * pageSize
+	buf := make([]byte, min(requestSize, built.Size-start))
+	for at := start; at < built.Size; at += requestSize {
+		part := buf[:min(requestSize, built.Size-at)]
+		_, err := built.ReadAt(part, at)
+		if err == nil {
+			c.disk.write(id, part, at)
 		}
 	}
-	return ctx.Err()
 }
-
-// PrefetchSums returns once the sums of all blocks are in the cache.
-func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error { return nil }

@@ -1,6 +1,7 @@
-package lazy
+package cache
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -30,41 +31,59 @@ func (s *streams) follow(offset, length int64) (_ *stream, isNew bool) {
 	i := slices.IndexFunc(s.recent[:], func(r stream) bool {
 		return r.read > 0 && max(offset-r.end, r.end-offset) <= disorder*min(length, r.read)
 	})
-	if isNew = i < 0; isNew {
+	isNew = i < 0
+	if isNew {
 		i = len(s.recent) - 1
-		s.recent[i] = stream{}
+		s.recent[i] = stream{end: offset}
 	}
 	r := s.recent[i]
 	copy(s.recent[1:], s.recent[:i])
-	s.recent[0] = stream{r.read + length, max(r.end, offset+length), r.fetched}
+	// Reading the same bytes again, as forks do, takes a stream no further.
+	end := max(r.end, offset+length)
+	s.recent[0] = stream{r.read + end - r.end, end, r.fetched}
 	return &s.recent[0], isNew
 }
 
+// maxReadingAhead is how many read-aheads a Cache has under way at most.
+const maxReadingAhead = 32
+
 // readAhead starts to fetch what follows a read. The distance grows with what
 // its stream has read, so scattered reads fetch only what they need.
-func (f *File) readAhead(offset, length int64) {
+func (c *Chain) readAhead(f *file, offset, length int64) {
+	limit := c.cache.options.ReadAhead
 	f.streams.Lock()
 	defer f.streams.Unlock()
 	s, isNew := f.streams.follow(offset, length)
-	window := min(4*s.read, f.window)
-	from, to := max(s.fetched, s.end), s.end+window
+	window := min(4*s.read, limit)
+	from := max(s.fetched, s.end)
+	to := s.end + window
 	// Waiting until a quarter of the window is due lets neighbours share a request.
-	if isNew || to-from < window/4 {
+	if isNew || window <= 0 || to-from < window/4 {
 		return
 	}
-	// Deep chains can take a whole chunk for each block, so the chunks are counted too.
-	var chunks []*layer.Chunk
+	// Deep chains can take a whole chunk for each block, so the chunks' bytes are counted too.
+	chunks := map[*layer.Chunk]bool{}
+	var stored int64
 	for piece := range f.image.Pieces(from, to-from) {
-		if piece.Chunk == nil || slices.Contains(chunks, piece.Chunk) {
+		if piece.Chunk == nil || chunks[piece.Chunk] {
 			continue
 		}
-		if int64(len(chunks)) >= min(batchChunks, f.window/layer.ChunkSize) {
+		if stored >= limit {
 			to = piece.Offset
 			break
 		}
-		chunks = append(chunks, piece.Chunk)
+		chunks[piece.Chunk] = true
+		stored += int64(piece.Chunk.Stored)
 	}
-	if f.cache.prefetch(chunks) {
-		s.fetched = to
+	select {
+	case c.cache.readingAhead <- struct{}{}:
+	default:
+		return
 	}
+	s.fetched = to
+	go func() {
+		defer func() { <-c.cache.readingAhead }()
+		// A guess that fails is left to the read that needs its bytes.
+		_ = c.request(c.cache.fetcher.ctx, layer.SortChunks(slices.Collect(maps.Keys(chunks))), Soon)
+	}()
 }

@@ -1,4 +1,4 @@
-package lazy_test
+package cache_test
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/local/storetap"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/lazy"
+	"github.com/tidemark/tidemark/volume/cache"
 )
 
 // A deep is a real cluster with a snapshot at each depth from 1 to 60.
@@ -82,12 +82,14 @@ func (d *deep) firstBlock(ctx context.Context, t testing.TB, depth int, through 
 	began := time.Now()
 	hold, err := d.host.Pin(ctx, d.snapshots[depth-1])
 	must(t, err)
-	snapshot, err := lazy.Open(ctx, through(hold), lazy.Options{})
+	c, err := cache.Open("", cache.Options{NoHedging: true})
+	must(t, err)
+	chain, err := c.OpenChain(ctx, through(hold))
 	must(t, err)
 	got := make([]byte, layer.BlockSize)
-	_, err = snapshot.File("disk").ReadAt(got, 0)
+	err = chain.ReadAt(ctx, "disk", got, 0)
 	took := time.Since(began)
-	snapshot.Close()
+	must(t, c.Close())
 	if must(t, err, hold.Release(ctx)); !bytes.Equal(got, d.first) || len(hold.Chain()) != depth {
 		t.Fatalf("the block is wrong, or the chain of %d layers is", len(hold.Chain()))
 	}

@@ -1,4 +1,4 @@
-package lazy
+package cache
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -74,11 +75,11 @@ func newStore(t *testing.T, size int64, depth int) *store {
 				_, _ = random.Read(s.want[e.Offset:][:e.Length])
 			}
 		}
-		object, err := layer.Build(t.Context(), func() (layer.Scratch, error) {
+		object, err := layer.Builder{NewScratch: func() (layer.Scratch, error) {
 			scratch, err := os.CreateTemp(t.TempDir(), "")
 			t.Cleanup(func() { scratch.Close() })
 			return scratch, err
-		}, nil, in)
+		}}.Build(t.Context(), in)
 		check(t, err)
 		data, err := io.ReadAll(io.NewSectionReader(object, 0, object.Size))
 		check(t, err)
@@ -88,17 +89,30 @@ func newStore(t *testing.T, size int64, depth int) *store {
 	return s
 }
 
-func (s *store) open(t *testing.T, o Options) (*Snapshot, *File) {
-	snapshot, err := Open(t.Context(), s, o)
+// open reads the store through a cache that has only memory.
+func (s *store) open(t *testing.T, o Options) (*Cache, *io.SectionReader) {
+	return s.openIn(t, "", o)
+}
+
+func newCache(t *testing.T, dir string, o Options) *Cache {
+	o.Log = slog.New(slog.DiscardHandler)
+	c, err := Open(dir, o)
 	check(t, err)
-	t.Cleanup(snapshot.Close)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (s *store) openIn(t *testing.T, dir string, o Options) (*Cache, *io.SectionReader) {
+	c := newCache(t, dir, o)
+	chain, err := c.OpenChain(t.Context(), s)
+	check(t, err)
 	s.requests.Store(0)
 	s.fetched.Store(0)
-	return snapshot, snapshot.File("disk")
+	return c, chain.File(t.Context(), "disk")
 }
 
 // read fails the test on wrong bytes, and returns any error.
-func (s *store) read(t *testing.T, f *File, offset, length int64) error {
+func (s *store) read(t *testing.T, f io.ReaderAt, offset, length int64) error {
 	got := bytes.Repeat([]byte{0xff}, int(length))
 	n, err := f.ReadAt(got, offset)
 	if !bytes.Equal(got[:n], s.want[offset:][:n]) || err == nil && n != len(got) {
@@ -175,8 +189,11 @@ func TestScatteredReadsFetchOnlyTheirChunksAndOnlyOnce(t *testing.T) {
 
 func TestTheCacheKeepsTheLatestAndNoMore(t *testing.T) {
 	s := newStore(t, 4*mib, 1)
-	_, f := s.open(t, Options{Cache: 2 * layer.ChunkSize, ReadAhead: -1})
+	c, f := s.open(t, Options{MemoryBytes: 8 * layer.ChunkSize, ReadAhead: -1})
+	c.fetcher.running.Wait()
+	c.fetcher.recentLimit = 0 // which leaves room for two decoded chunks, and nothing else
 	for i, step := range []struct{ at, requests int64 }{{0, 1}, {1, 2}, {0, 2}, {2, 3}, {0, 3}, {1, 4}} {
+		c.fetcher.running.Wait()
 		if check(t, s.read(t, f, step.at*mib, block)); s.requests.Load() != step.requests {
 			t.Fatalf("after read %d there were %d requests, want %d", i, s.requests.Load(), step.requests)
 		}
@@ -187,7 +204,7 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 	s, broken := newStore(t, 3*mib+123, 60), errors.New("broken")
 	for _, limit := range []int64{-1, 2 * mib, 0} {
 		s.before = nil
-		snapshot, f := s.open(t, Options{Cache: limit, GiveUpAfter: time.Nanosecond})
+		c, f := s.open(t, Options{MemoryBytes: limit, GiveUpAfter: time.Nanosecond})
 		var failing atomic.Bool
 		failing.Store(true)
 		s.before = func(context.Context) error {
@@ -210,13 +227,29 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 		}
 		readers.Wait()
 		failing.Store(false)
-		snapshot.cache.requests.Wait()
+		c.waitUntilIdle()
 		check(t, s.read(t, f, 0, f.Size()))
-		snapshot.Close()
-		if c := snapshot.cache; c.size > max(0, c.limit) || len(c.entries) != c.used.Len() ||
-			!c.needed.TryAcquire(neededChunks) || !c.guessed.TryAcquire(guessedChunks) {
-			t.Errorf("a cache of %d has %d bytes in %d of %d entries, or has lost room", c.limit, c.size, c.used.Len(), len(c.entries))
+		c.waitUntilIdle()
+		c.Close()
+		var pages int64
+		for _, r := range c.fetcher.recent {
+			pages += r.pages()
 		}
+		kept := c.decoded.size + c.fetcher.recentBytes
+		if kept > c.options.MemoryBytes || int64(len(c.fetcher.pages)) > pages || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.taken != 0 {
+			t.Errorf("a cache of %d has %d bytes, or has lost room", c.options.MemoryBytes, kept)
+		}
+	}
+}
+
+// waitUntilIdle returns once nothing is being read ahead, fetched or written.
+func (c *Cache) waitUntilIdle() {
+	for range maxReadingAhead {
+		c.readingAhead <- struct{}{}
+	}
+	c.fetcher.running.Wait()
+	for range maxReadingAhead {
+		<-c.readingAhead
 	}
 }
 
@@ -300,7 +333,7 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 func TestAStalledRequestIsMadeAnewUntilClose(t *testing.T) {
 	s := newStore(t, mib, 1)
 	synctest.Test(t, func(t *testing.T) {
-		snapshot, f := s.open(t, Options{})
+		c, f := s.open(t, Options{NoHedging: true})
 		s.before = func(ctx context.Context) error {
 			if s.requests.Load() != 3 {
 				<-ctx.Done()
@@ -308,7 +341,7 @@ func TestAStalledRequestIsMadeAnewUntilClose(t *testing.T) {
 			return ctx.Err()
 		}
 		check(t, s.read(t, f, 0, block))
-		time.AfterFunc(time.Minute, snapshot.Close)
+		time.AfterFunc(time.Minute, func() { c.Close() })
 		for range 2 { // one that waits, and one that comes after
 			if err := s.read(t, f, mib/2, block); !errors.Is(err, fs.ErrClosed) {
 				t.Errorf("got %v", err)

@@ -1,0 +1,59 @@
+package layer
+
+import "errors"
+
+const (
+	// maxRemembered bounds the table of a build to about 70 MiB. Blocks after
+	// the first 8 GiB are still compared with those, but not with each other.
+	maxRemembered = 2 << 20
+	// maxJumps bounds the extents that duplicates add to an index. A file that
+	// repeats one block would otherwise need an extent for each copy.
+	maxJumps = 1 << 20
+)
+
+var errTooManyBlocks = errors.New("a layer can have at most 16 TiB of blocks")
+
+// A blockTable numbers the distinct blocks of a new layer, and writes out their sums.
+type blockTable struct {
+	index   *index
+	numbers map[Sum]uint32
+	last    int64 // the number that was given out last
+	jumps   int
+
+	page  []byte // the sums that are not yet in pages
+	pages []segment
+}
+
+// number returns the number of a block, and whether the caller must store it.
+func (t *blockTable) number(sum Sum, scratch *spool) (n int64, isNew bool, err error) {
+	known, found := t.numbers[sum]
+	follows := int64(known) == t.last+1
+	if found && (follows || t.jumps < maxJumps) {
+		if !follows {
+			t.jumps++
+		}
+		t.last = int64(known)
+		return t.last, false, nil
+	}
+	if t.index.blocks == maxBlocks {
+		return 0, false, errTooManyBlocks
+	}
+	t.last = t.index.blocks
+	t.index.blocks++
+	if len(t.numbers) < maxRemembered {
+		t.numbers[sum] = uint32(t.last)
+	}
+	t.page = append(t.page, sum[:]...)
+	if len(t.page) == sumsPerPage*sumSize {
+		err = t.endPage(scratch)
+	}
+	return t.last, true, err
+}
+
+func (t *blockTable) endPage(scratch *spool) error {
+	t.index.pageSums = append(t.index.pageSums, SumOf(t.page))
+	stored, err := scratch.add(t.index.seal(nil, t.page))
+	t.pages = append(t.pages, stored)
+	t.page = t.page[:0]
+	return err
+}

@@ -1,0 +1,130 @@
+package layer
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+)
+
+const (
+	// MaxRead is the most that a Chain asks of its Source at once, but for an index.
+	MaxRead = 4 << 20
+	// SmallGap is how many unwanted bytes are worth fetching to spare a request.
+	SmallGap = 64 << 10
+)
+
+// readBuffers grow as needed, because a lazy reader makes hundreds of small reads at once.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// SortChunks puts chunks in the order in which they are stored, and drops repeats.
+func SortChunks(chunks []*Chunk) []*Chunk {
+	slices.SortFunc(chunks, func(a, b *Chunk) int {
+		return cmp.Or(cmp.Compare(a.layer, b.layer), cmp.Compare(a.Offset, b.Offset))
+	})
+	return slices.Compact(chunks)
+}
+
+// Runs groups sorted chunks into those that one request of at most limit bytes can
+// fetch, with no more than maxGap unwanted bytes between any two.
+func Runs(chunks []*Chunk, limit, maxGap int64) iter.Seq[[]*Chunk] {
+	return func(yield func([]*Chunk) bool) {
+		for rest := chunks; len(rest) > 0; {
+			n := 1
+			for ; n < len(rest); n++ {
+				gap := rest[n].Offset - rest[n-1].End()
+				if rest[n].layer != rest[0].layer || gap < 0 || gap > maxGap || rest[n].End()-rest[0].Offset > limit {
+					break
+				}
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// maxGap is zero for a cache, which may have the chunks and lack the bytes between them.
+func (c *Chain) maxGap() int64 {
+	_, cached := c.source.(RetryingSource)
+	if cached {
+		return 0
+	}
+	return SmallGap
+}
+
+// Read fetches and verifies chunks, and passes each to use, in order. The data
+// is valid only until use returns. Neighbours in an object share one read.
+func (c *Chain) Read(ctx context.Context, chunks []*Chunk, use func(chunk *Chunk, data []byte) error) error {
+	buf := chunkBuffers.Get().(*chunkBuffer)
+	defer chunkBuffers.Put(buf)
+	return c.readPayloads(ctx, chunks, func(chunk *Chunk, payload []byte) error {
+		data, err := c.decompress(chunk, buf[:], payload)
+		if err != nil {
+			return err
+		}
+		return use(chunk, data)
+	})
+}
+
+// readPayloads is Read without the decompression.
+func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chunk *Chunk, payload []byte) error) error {
+	buffer := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buffer)
+	for run := range Runs(chunks, MaxRead, c.maxGap()) {
+		x := c.indexes[run[0].layer]
+		start := run[0].Offset
+		size := run[len(run)-1].End() - start
+		*buffer = slices.Grow((*buffer)[:0], int(size))
+		stored := (*buffer)[:size]
+		var failure error // of use, which no other bytes would mend
+		err := c.readVerified(ctx, x.depth, stored, start, func() error {
+			// A second call goes on from the chunk that was wrong.
+			for ; len(run) > 0 && failure == nil; run = run[1:] {
+				chunk := run[0]
+				sealed := stored[chunk.Offset-start : chunk.End()-start]
+				payload, err := x.open(sealed, sealed)
+				if err != nil || payloadSum(payload, int(chunk.Size)) != chunk.sum {
+					return corrupt("the chunk at byte %d does not match its checksum", chunk.Offset)
+				}
+				failure = use(chunk, payload)
+			}
+			return nil
+		})
+		err = cmp.Or(err, failure)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// payloadSum returns the sum that an index has for a chunk of size bytes. Its
+// payload is the chunk after compression and before encryption. Hashing that costs a
+// reader the least. If the chunk did not shrink, the sum is that of its blocks'
+// sums, which its writer has already.
+func payloadSum(payload []byte, size int) Sum {
+	if len(payload) < size {
+		return SumOf(payload)
+	}
+	sums := make([]byte, 0, MaxChunkSize/BlockSize*sumSize)
+	for block := range slices.Chunk(payload, BlockSize) {
+		s := SumOf(block)
+		sums = append(sums, s[:]...)
+	}
+	return SumOf(sums)
+}
+
+// decompress returns a chunk's bytes, which are in buf or in its verified payload.
+func (c *Chain) decompress(chunk *Chunk, buf, payload []byte) ([]byte, error) {
+	if len(payload) == int(chunk.Size) {
+		return payload, nil
+	}
+	data, err := decoder().DecodeAll(payload, buf[:0])
+	if err != nil || len(data) != int(chunk.Size) {
+		return nil, c.blame(chunk.Layer(), corrupt("the chunk at byte %d cannot be decompressed", chunk.Offset))
+	}
+	return data, nil
+}

@@ -1,0 +1,79 @@
+package layer
+
+import (
+	"context"
+	"slices"
+)
+
+// shareSize is how much of a file one worker takes at a time. No chunk spans two shares.
+const shareSize = 2 << 20
+
+// A share is a part of a file on its way into a layer.
+type share struct {
+	in      *Input
+	version *version
+	extents []Extent // of whole blocks
+	// These have a sum for each block of the extents that are not zeros. They are
+	// empty if the input has no Base, or is not part of a merge.
+	baseSums, ownSums []Sum
+
+	// Shares take turns to number their blocks, so that a layer does not depend
+	// on how its workers were scheduled. The first share has no previous.
+	previous, numbered chan struct{}
+
+	chunks   []Chunk
+	segments []segment
+}
+
+// split rounds a file's extents up to whole blocks, and deals them out.
+func split(in *Input, v *version) []*share {
+	var shares []*share
+	var previous chan struct{}
+	var room int64
+	for _, e := range in.Extents {
+		end := RoundUp(e.Offset + e.Length)
+		for from := e.Offset; from < end; {
+			if room == 0 {
+				s := &share{in: in, version: v, previous: previous, numbered: make(chan struct{})}
+				shares = append(shares, s)
+				previous = s.numbered
+				room = shareSize
+			}
+			next := Extent{Offset: from, Length: end - from, Zero: e.Zero}
+			if !e.Zero {
+				next.Length = min(next.Length, room)
+				room -= next.Length
+			}
+			last := shares[len(shares)-1]
+			last.extents = append(last.extents, next)
+			from += next.Length
+		}
+	}
+	return shares
+}
+
+// loadSums gives some shares of a file the sums that are known without reading it.
+func loadSums(ctx context.Context, in *Input, shares []*share) error {
+	var extents []Extent
+	for _, s := range shares {
+		extents = append(extents, s.extents...)
+	}
+	extents = slices.DeleteFunc(extents, func(e Extent) bool { return e.Zero })
+	var base, own []Sum
+	var err error
+	if in.Base != nil {
+		base, err = in.Base.Sums(ctx, extents)
+	}
+	if in.from != nil && err == nil {
+		own, err = in.from.Sums(ctx, extents)
+	}
+	if err != nil {
+		return err
+	}
+	for i, s := range shares {
+		start := i * shareSize / BlockSize // every share but the last is full
+		s.baseSums = base[min(start, len(base)):]
+		s.ownSums = own[min(start, len(own)):]
+	}
+	return nil
+}

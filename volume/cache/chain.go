@@ -1,0 +1,127 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// The first request for a layer fetches all of it if it is small, and otherwise
+// its sums along with its index if those are few. Either costs less than a second request.
+const (
+	smallLayer = 256 << 10
+	fewSums    = 64 << 10
+)
+
+// A Chain reads the files of a held chain through a Cache. It is safe for
+// concurrent use, and needs no closing.
+type Chain struct {
+	*source
+	layers *layer.Chain
+	files  map[string]*file
+}
+
+type file struct {
+	image   *layer.Image
+	streams streams
+}
+
+// OpenChain reads the indexes of a *client.Hold's chain, in one round trip at
+// any depth. The hold must last for as long as the Chain is used.
+func (c *Cache) OpenChain(ctx context.Context, hold layer.Source) (*Chain, error) {
+	return c.OpenChainWith(ctx, hold, layer.OpenOptions{})
+}
+
+// OpenChainWith is OpenChain with a key, or another budget. It sets o.Pool itself.
+func (c *Cache) OpenChainWith(ctx context.Context, hold layer.Source, o layer.OpenOptions) (*Chain, error) {
+	s := c.newSource(hold)
+	o.Pool = c.indexes
+	layers, err := layer.OpenWith(ctx, s, o)
+	if err != nil {
+		return nil, err
+	}
+	return newChain(s, layers), nil
+}
+
+// Extend seeds the cache with a layer that this host has built, and returns the
+// chain of hold without a request. See layer.Chain.Extend for what that chain must be.
+func (c *Chain) Extend(ctx context.Context, hold layer.Source, built *layer.Object) (*Chain, error) {
+	s := c.cache.newSource(hold)
+	layers, err := c.layers.Extend(s, built)
+	if err != nil {
+		return nil, err
+	}
+	c.cache.Seed(hold.Chain()[layers.Depth()-1], built)
+	return newChain(s, layers), nil
+}
+
+func newChain(s *source, layers *layer.Chain) *Chain {
+	c := &Chain{source: s, layers: layers, files: map[string]*file{}}
+	for _, image := range layers.Images() {
+		c.files[image.Name] = &file{image: image}
+	}
+	return c
+}
+
+// Layers returns the chain's indexes. What is read through them, as by a merge, goes through the cache too.
+func (c *Chain) Layers() *layer.Chain { return c.layers }
+
+func (c *Chain) find(name string) (*file, error) {
+	f := c.files[name]
+	if f == nil {
+		return nil, fmt.Errorf("%s: %w in the snapshot", name, fs.ErrNotExist)
+	}
+	return f, nil
+}
+
+// A source is a hold as package layer sees it through the cache.
+type source struct {
+	cache   *Cache
+	hold    layer.Source
+	objects []object
+}
+
+func (c *Cache) newSource(hold layer.Source) *source {
+	s := &source{cache: c, hold: hold}
+	for i, l := range hold.Chain() {
+		s.objects = append(s.objects, object{id: objectIDOf(l), size: l.Spec.Size, hold: hold, place: i})
+	}
+	return s
+}
+
+// Chain implements layer.Source.
+func (s *source) Chain() []*api.Layer { return s.hold.Chain() }
+
+// ReadRange implements layer.Source.
+func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	return s.ReadVerified(ctx, i, p, offset, nil)
+}
+
+// ReadVerified implements layer.RetryingSource.
+func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
+	w := want{object: &s.objects[i], span: span{offset, offset + int64(len(p))}, priority: needed}
+	if w.end == w.object.size {
+		s.widenFirstRequest(ctx, w)
+	}
+	return s.cache.persist(ctx, w, p, verify)
+}
+
+// widenFirstRequest starts a larger request than w would, if w is for an index that the disk lacks.
+func (s *source) widenFirstRequest(ctx context.Context, w want) {
+	if !slices.ContainsFunc(s.cache.disk.read(w.object.id, w.span, nil), isMissing) {
+		return
+	}
+	sums, tail := layer.Sections(s.Chain()[w.object.place].Spec)
+	switch {
+	case w.end <= smallLayer:
+		w.start = 0
+	case sums <= fewSums:
+		w.start = min(w.start, w.end-tail-sums)
+	}
+	w.timeout = firstTimeout
+	_, _ = s.cache.fetcher.begin(ctx, w, nil) // the read that follows will meet the same error
+}

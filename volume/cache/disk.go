@@ -1,0 +1,224 @@
+package cache
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// The directory has one sparse file for each segment of a layer's object. The
+// file begins with a byte for each page of the segment, which is set once the
+// page has been written. The segment's bytes follow. Nothing else is recorded, so
+// there is nothing to repair after a crash, and a file may be deleted at any time.
+const (
+	pageSize    = 4 << 10
+	headerSize  = pageSize
+	segmentSize = headerSize * pageSize
+	pageWritten = 1
+
+	// touchEvery is how often a file that is being read has its time renewed. The oldest files are evicted first.
+	touchEvery = time.Minute
+	// limitFile remembers the directory's bound, for the other processes that use it.
+	limitFile = "limit"
+)
+
+// An objectID names a layer in the cache.
+type objectID layer.Sum
+
+func objectIDOf(l *api.Layer) objectID { return objectID(layer.SumOf([]byte(layer.Identity(l)))) }
+
+// A disk is the cache's directory. A nil disk has nothing, and keeps nothing.
+type disk struct {
+	dir   string
+	limit int64
+	log   *slog.Logger
+
+	// space is held while room is made, which can take a while.
+	space     sync.Mutex
+	scanned   bool
+	used      int64 // as of the last scan, and what this process has added since
+	sinceScan int64 // what this process has added
+	writing   int64 // what has been given room, and may not be in the files yet
+
+	mu       sync.Mutex
+	lastUsed int64
+	lastErr  error
+	failedAt time.Time
+}
+
+func openDisk(dir string, limit int64, log *slog.Logger) (*disk, error) {
+	err := os.MkdirAll(dir, 0o700)
+	if err != nil && !errors.Is(err, unix.ENOSPC) {
+		return nil, fmt.Errorf("creating the cache: %w", err)
+	}
+	// Without this file the default applies, so errors here are no reason to stop.
+	path := filepath.Join(dir, limitFile)
+	text, _ := os.ReadFile(path)
+	remembered, _ := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64)
+	switch {
+	case limit > 0 && limit != remembered:
+		_ = os.WriteFile(path, fmt.Appendln(nil, limit), 0o600)
+	case limit <= 0 && remembered > 0:
+		limit = remembered
+	case limit <= 0:
+		limit = DefaultDiskBytes
+	}
+	return &disk{dir: dir, limit: limit, log: log}, nil
+}
+
+func (d *disk) path(id objectID, offset int64) string {
+	return d.dir + "/" + hex.EncodeToString(id[:]) + "-" + strconv.FormatInt(offset/segmentSize, 10)
+}
+
+// A span is a range of bytes of an object.
+type span struct{ start, end int64 }
+
+func (s span) size() int64 { return s.end - s.start }
+
+func (s span) overlap(other span) span { return span{max(s.start, other.start), min(s.end, other.end)} }
+
+func (s span) firstPage() int64 { return s.start / pageSize }
+
+// pages counts those that the span touches.
+func (s span) pages() int64 { return (s.end+pageSize-1)/pageSize - s.firstPage() }
+
+// segments splits a span where it goes from one file to the next.
+func (s span) segments() iter.Seq[span] {
+	return func(yield func(span) bool) {
+		for at := s.start; at < s.end; {
+			end := min(s.end, (at/segmentSize+1)*segmentSize)
+			if !yield(span{at, end}) {
+				return
+			}
+			at = end
+		}
+	}
+}
+
+// read returns a byte for each page that a span touches, which is pageWritten if
+// the disk has the page. Unless p is nil, it copies those pages' bytes there.
+func (d *disk) read(id objectID, s span, p []byte) []byte {
+	marks := make([]byte, s.pages())
+	if d == nil {
+		return marks
+	}
+	for part := range s.segments() {
+		var into []byte
+		if p != nil {
+			into = p[part.start-s.start : part.end-s.start]
+		}
+		own := marks[part.firstPage()-s.firstPage():][:part.pages()]
+		err := readSegment(d.path(id, part.start), part.start%segmentSize, own, into)
+		if err != nil {
+			clear(own)
+		}
+	}
+	return marks
+}
+
+// readSegment reads the marks before the bytes, which were written in the other
+// order. It bypasses package os, which makes five more system calls to open a file.
+func readSegment(path string, offset int64, marks, p []byte) error {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	_, err = unix.Pread(fd, marks, offset/pageSize)
+	last := int64(bytes.LastIndexByte(marks, pageWritten))
+	if err != nil || last < 0 {
+		return err
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(fd, &stat)
+	if err == nil && time.Since(time.Unix(stat.Mtim.Unix())) > touchEvery {
+		_ = unix.Utimes(path, nil) // at worst, the file is evicted too soon
+	}
+	if p == nil {
+		return nil
+	}
+	p = p[:min(int64(len(p)), (last+1)*pageSize-offset%pageSize)]
+	n, err := unix.Pread(fd, p, headerSize+offset)
+	if err == nil && n < len(p) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// write keeps whole pages, of which the last may be the short one at the object's
+// end. It does nothing if the disk has no room, or has just failed.
+func (d *disk) write(id objectID, p []byte, offset int64) {
+	if !d.usable() {
+		return
+	}
+	for part := range (span{offset, offset + int64(len(p))}).segments() {
+		cost := part.pages()*pageSize + headerSize
+		err := d.reserve(cost)
+		if err == nil {
+			err = d.writeSegment(d.path(id, part.start), part, p[part.start-offset:part.end-offset])
+		}
+		d.record(d.finishWrite(cost), err)
+	}
+}
+
+func (d *disk) writeSegment(path string, part span, p []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	offset := part.start % segmentSize
+	_, err = file.WriteAt(p, headerSize+offset)
+	if err == nil {
+		_, err = file.WriteAt(bytes.Repeat([]byte{pageWritten}, int(part.pages())), offset/pageSize)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// restAfterFailure is how long a disk that has refused a write is left alone.
+const restAfterFailure = time.Second
+
+// usable reports whether a write is worth trying.
+func (d *disk) usable() bool {
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lastErr == nil || time.Since(d.failedAt) >= restAfterFailure
+}
+
+func (d *disk) record(used int64, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil && d.lastErr == nil {
+		d.log.Warn("the cache cannot keep what is fetched, so reads will go to the store", "dir", d.dir, "error", err)
+	}
+	d.lastUsed = used
+	d.lastErr = err
+	if err != nil {
+		d.failedAt = time.Now()
+	}
+}
+
+func (d *disk) state() (used int64, err error) {
+	if d == nil {
+		return 0, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lastUsed, d.lastErr
+}

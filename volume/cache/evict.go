@@ -1,0 +1,121 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// segmentName matches the only files that the cache ever counts or deletes.
+var segmentName = regexp.MustCompile(`^[0-9a-f]{32}-[0-9]+$`)
+
+// maxKeptFree is the most that the cache leaves free for others, such as the
+// writes of guests. On a small file system it leaves a twentieth.
+const maxKeptFree = 2 << 30
+
+// reserve makes room for a write. The caller must call finishWrite, even after an error.
+//
+// Other processes write to the directory too. Each looks at it again after it has
+// added an eighth of the bound, so each can take it that far above the bound.
+func (d *disk) reserve(size int64) error {
+	d.space.Lock()
+	defer d.space.Unlock()
+	d.writing += size
+	d.used += size
+	d.sinceScan += size
+	spare, err := d.spare()
+	if err != nil {
+		return err
+	}
+	if d.scanned && d.used <= d.limit && d.writing <= spare && d.sinceScan <= d.limit/8 {
+		return nil
+	}
+	files, err := d.scan()
+	if err != nil {
+		return err
+	}
+	allowed := min(d.limit, d.used-d.writing+spare)
+	if d.used > allowed {
+		d.evict(files, allowed-allowed/8)
+	}
+	if d.used > allowed {
+		return fmt.Errorf("the cache has no room: %w", unix.ENOSPC)
+	}
+	return nil
+}
+
+// finishWrite returns about how many bytes the directory has.
+func (d *disk) finishWrite(size int64) int64 {
+	d.space.Lock()
+	defer d.space.Unlock()
+	d.writing -= size
+	return d.used
+}
+
+// spare returns how much more of the file system the cache may take. That is negative if it must give some back.
+func (d *disk) spare() (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(d.dir, &stat)
+	if errors.Is(err, fs.ErrNotExist) {
+		_ = os.MkdirAll(d.dir, 0o700) // somebody has emptied the cache by deleting it
+		err = unix.Statfs(d.dir, &stat)
+	}
+	if err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: d.dir, Err: err}
+	}
+	unit := int64(stat.Bsize)
+	if stat.Blocks == 0 { // the file system has no set size
+		return d.limit, nil
+	}
+	return int64(stat.Bavail)*unit - min(maxKeptFree, int64(stat.Blocks)*unit/20), nil
+}
+
+type segmentFile struct {
+	name     string
+	size     int64
+	lastRead time.Time
+}
+
+// scan counts the directory again, and returns its files.
+func (d *disk) scan() ([]segmentFile, error) {
+	entries, err := os.ReadDir(d.dir)
+	if err != nil {
+		return nil, err
+	}
+	d.scanned = true
+	d.sinceScan = 0
+	d.used = d.writing
+	var files []segmentFile
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil || !segmentName.MatchString(entry.Name()) {
+			continue
+		}
+		size := info.Sys().(*syscall.Stat_t).Blocks * 512
+		files = append(files, segmentFile{entry.Name(), size, info.ModTime()})
+		d.used += size
+	}
+	return files, nil
+}
+
+// evict deletes the files that were used longest ago, until no more than target bytes are left.
+func (d *disk) evict(files []segmentFile, target int64) {
+	slices.SortFunc(files, func(a, b segmentFile) int { return a.lastRead.Compare(b.lastRead) })
+	for _, f := range files {
+		if d.used <= target {
+			return
+		}
+		err := os.Remove(filepath.Join(d.dir, f.name))
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			d.used -= f.size
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// requestSize is the most that one request asks for. With 20 ms to the store
+// and 100 MB/s a stream, it takes half as long again as the smallest request.
+const requestSize = 1 << 20
+
+// errStalled ends a request that has taken too long, since a connection can stall without breaking.
+var errStalled = errors.New("the store did not answer in time")
+
+// An object is a layer, and the hold through which it can be read.
+type object struct {
+	id    objectID
+	size  int64
+	hold  layer.Source
+	place int // in the hold's chain
+}
+
+// A want is a reader's wish for some bytes.
+type want struct {
+	object *object
+	span
+	priority Priority
+	timeout  time.Duration // of the requests that it causes
+	// fresh refuses the bytes that are already here, because they have proved wrong.
+	fresh bool
+	// alone refuses to wait for another chain's request, because one of those has failed.
+	alone bool
+}
+
+// A fetch is one request for whole pages. Its data and err are set before done is closed, and never change.
+type fetch struct {
+	object *object
+	span
+	started time.Time
+	done    chan struct{}
+	data    []byte
+	err     error
+
+	// These are guarded by the fetcher's lock.
+	finished bool
+	hedges   []*fetch
+}
+
+type pageID struct {
+	object objectID
+	number int64
+}
+
+// A fetcher asks the store for each page once, however many chains want it.
+type fetcher struct {
+	disk  *disk
+	slots slots
+
+	ctx     context.Context // ends at close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu sync.Mutex
+	// pages has the fetches that are under way, and those in recent.
+	pages map[pageID]*fetch
+	// recent has the latest finished fetches, oldest first. They serve a reader who
+	// looked at the disk just too early, and all readers if the disk keeps nothing.
+	recent                   []*fetch
+	recentBytes, recentLimit int64
+	hedging                  hedging
+	counts                   Stats
+}
+
+func newFetcher(d *disk, recentLimit int64, hedge bool) *fetcher {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &fetcher{
+		disk: d, ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
+		hedging: hedging{enabled: hedge, credit: firstHedgeCredit},
+	}
+}
+
+func (f *fetcher) close() {
+	f.mu.Lock()
+	f.cancel() // under the lock, so that no request starts after it
+	f.mu.Unlock()
+	f.running.Wait()
+}
+
+func (f *fetcher) stats() Stats {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.counts
+}
+
+// get makes one try at filling p with the wanted bytes, which are not verified.
+// If p is nil, it only waits until they are in the cache.
+func (f *fetcher) get(ctx context.Context, w want, p []byte) error {
+	fetches, err := f.begin(ctx, w, p)
+	if err != nil {
+		return err
+	}
+	for _, first := range fetches {
+		part := first.overlap(w.span)
+		winner, err := f.await(ctx, first, w)
+		if err != nil {
+			return err
+		}
+		if winner.err != nil && winner.object != w.object {
+			// The cause may be that chain's hold, so it says nothing about this one.
+			return fmt.Errorf("%w: %v", errOtherChain, winner.err)
+		}
+		if winner.err != nil {
+			return winner.err
+		}
+		if p != nil {
+			copy(p[part.start-w.start:part.end-w.start], winner.data[part.start-winner.start:])
+		}
+	}
+	return nil
+}
+
+// begin reads what the disk has into p, unless that is nil, and returns fetches for the rest.
+func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error) {
+	marks := make([]byte, w.pages())
+	if !w.fresh {
+		marks = f.disk.read(w.object.id, w.span, p)
+	}
+	if !slices.ContainsFunc(marks, isMissing) {
+		return nil, nil
+	}
+	// A slot is held only to start requests, and not to wait for those of others.
+	err := f.slots.acquire(ctx, w.priority)
+	if err != nil {
+		return nil, err
+	}
+	defer f.slots.add(-1)
+	if w.priority != needed && !w.fresh {
+		marks = f.disk.read(w.object.id, w.span, p) // the wait may have been long
+	}
+	return f.claim(w, marks)
+}
+
+func isMissing(mark byte) bool { return mark != pageWritten }
+
+// claim finds or starts a fetch for each page that the disk lacks.
+func (f *fetcher) claim(w want, marks []byte) ([]*fetch, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ctx.Err() != nil {
+		return nil, fs.ErrClosed
+	}
+	usable := func(i int) *fetch {
+		found := f.pages[pageID{w.object.id, w.firstPage() + int64(i)}]
+		switch {
+		case found == nil:
+		case found.finished && (w.fresh || found.err != nil):
+			return nil
+		case !found.finished && w.alone && found.object != w.object:
+			return nil
+		}
+		return found
+	}
+	var fetches []*fetch
+	for i := 0; i < len(marks); i++ {
+		if !isMissing(marks[i]) {
+			continue
+		}
+		found := usable(i)
+		if found == nil {
+			end := i + 1
+			for end < len(marks) && end-i < requestSize/pageSize && isMissing(marks[end]) && usable(end) == nil {
+				end++
+			}
+			found = f.start(w, w.firstPage()+int64(i), int64(end-i))
+		}
+		if len(fetches) == 0 || fetches[len(fetches)-1] != found {
+			fetches = append(fetches, found)
+		}
+	}
+	return fetches, nil
+}
+
+// start makes a request for some pages. The caller holds the lock.
+func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
+	next := &fetch{object: w.object, started: time.Now(), done: make(chan struct{})}
+	next.span = span{firstPage * pageSize, min(w.object.size, (firstPage+pages)*pageSize)}
+	for page := range pages {
+		f.pages[pageID{w.object.id, firstPage + page}] = next
+	}
+	f.counts.Requests++
+	f.counts.FetchedBytes += next.size()
+	f.slots.add(1)
+	f.running.Go(func() {
+		defer f.slots.add(-1)
+		f.run(next, w.timeout)
+	})
+	return next
+}
+
+func (f *fetcher) run(r *fetch, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	defer cancel()
+	data := make([]byte, r.size())
+	err := r.object.hold.ReadRange(ctx, r.object.place, data, r.start)
+	switch {
+	case err == nil:
+	case f.ctx.Err() != nil:
+		err = fs.ErrClosed
+	case ctx.Err() != nil:
+		err = fmt.Errorf("%w: %v", errStalled, err)
+	}
+	f.finish(r, data, err)
+	// The readers have their bytes already, so a slow disk does not hold them up.
+	if err == nil {
+		f.disk.write(r.object.id, data, r.start)
+	}
+	f.retire(r)
+}
+
+func (f *fetcher) finish(r *fetch, data []byte, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r.data = data
+	r.err = err
+	r.finished = true
+	r.hedges = nil
+	close(r.done)
+	if err == nil {
+		f.hedging.observe(r.size(), time.Since(r.started))
+	}
+}
+
+// retire keeps a fetch that succeeded among the recent ones.
+func (f *fetcher) retire(r *fetch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.err != nil {
+		f.forget(r)
+		return
+	}
+	f.recent = append(f.recent, r)
+	f.recentBytes += r.size()
+	for f.recentBytes > f.recentLimit {
+		oldest := f.recent[0]
+		f.recent[0] = nil
+		f.recent = f.recent[1:]
+		f.recentBytes -= oldest.size()
+		f.forget(oldest)
+	}
+}
+
+func (f *fetcher) forget(r *fetch) {
+	for page := range r.pages() {
+		id := pageID{r.object.id, r.firstPage() + page}
+		if f.pages[id] == r {
+			delete(f.pages, id)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// prefetchStreams is how many requests one prefetch waits for at once.
+const prefetchStreams = 32
+
+// Prefetch returns once the stored bytes of some ranges of a file have been
+// fetched. It neither decodes nor verifies them. Earlier ranges are asked for
+// first, and neighbours in a layer share a request. It waits through faults of the
+// store as a read does. If the disk can keep nothing, a Background prefetch does nothing.
+func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent, priority Priority) error {
+	f, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	order := map[*layer.Chunk]int{}
+	for _, r := range ranges {
+		for piece := range f.image.Pieces(r.Offset, r.Length) {
+			if piece.Chunk != nil && order[piece.Chunk] == 0 {
+				order[piece.Chunk] = len(order) + 1
+			}
+		}
+	}
+	type rankedWant struct {
+		want
+		rank int
+	}
+	var ranked []rankedWant
+	for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(order))), maxRun, layer.SmallGap) {
+		first := slices.MinFunc(run, func(a, b *layer.Chunk) int { return cmp.Compare(order[a], order[b]) })
+		ranked = append(ranked, rankedWant{c.wantRun(run, priority), order[first]})
+	}
+	slices.SortFunc(ranked, func(a, b rankedWant) int { return cmp.Compare(a.rank, b.rank) })
+	var wants []want
+	for _, r := range ranked {
+		wants = append(wants, r.want)
+	}
+	return c.prefetch(ctx, wants)
+}
+
+// PrefetchSums is Prefetch for the sums of all the chain's blocks, which are 0.4%
+// of their size. A layer can then be built on the chain without a request.
+func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
+	var wants []want
+	for i, l := range c.hold.Chain() {
+		sums, tail := layer.Sections(l.Spec)
+		end := l.Spec.Size - tail
+		for at := end - sums; at < end; at += maxRun {
+			wants = append(wants, want{object: &c.objects[i], span: span{at, min(end, at+maxRun)}, priority: priority})
+		}
+	}
+	return c.prefetch(ctx, wants)
+}
+
+func (c *Chain) prefetch(ctx context.Context, wants []want) error {
+	group, fetching := errgroup.WithContext(ctx)
+	group.SetLimit(prefetchStreams)
+	for _, w := range wants {
+		if fetching.Err() != nil || w.priority == Background && !c.cache.disk.usable() {
+			break
+		}
+		group.Go(func() error { return c.cache.persist(fetching, w, nil, nil) })
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
+}

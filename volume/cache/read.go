@@ -1,0 +1,152 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	// batchChunks is how many chunks a read fetches at once. It is more than a
+	// chain has layers, so that a read which needs a chunk of each takes one round trip.
+	batchChunks = 256
+	// A large read is decoded on up to decoders cores, each of which takes decodeStep chunks at a time.
+	decoders   = 4
+	decodeStep = 4
+)
+
+// ReadAt fills p with verified bytes of a file. The range must lie within the
+// file. Errors are not cached, so a read that failed may be tried again.
+func (c *Chain) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	f, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	length := int64(len(p))
+	switch {
+	case offset < 0 || offset > f.image.Size-length:
+		err = io.ErrUnexpectedEOF
+	case length > 0:
+		c.readAhead(f, offset, length)
+		err = c.fill(ctx, f.image, p, offset)
+	}
+	if err != nil {
+		return fmt.Errorf("reading %s at byte %d: %w", name, offset, err)
+	}
+	return nil
+}
+
+// A batch is the part of a read whose chunks are not decoded yet.
+type batch struct {
+	p      []byte
+	offset int64
+	pieces map[*layer.Chunk][]layer.Piece
+}
+
+func (b *batch) target(piece layer.Piece) []byte { return b.p[piece.Offset-b.offset:][:piece.Length] }
+
+func (c *Chain) fill(ctx context.Context, image *layer.Image, p []byte, offset int64) error {
+	b := batch{p: p, offset: offset}
+	for piece := range image.Pieces(offset, int64(len(p))) {
+		if piece.Chunk == nil {
+			clear(b.target(piece))
+			continue
+		}
+		data := c.cache.decoded.get(c.idOf(piece.Chunk))
+		if data != nil {
+			copy(b.target(piece), data[piece.Skip:])
+			continue
+		}
+		if b.pieces == nil {
+			b.pieces = map[*layer.Chunk][]layer.Piece{}
+		}
+		b.pieces[piece.Chunk] = append(b.pieces[piece.Chunk], piece)
+		if len(b.pieces) == batchChunks {
+			err := c.decode(ctx, b)
+			if err != nil {
+				return err
+			}
+			b.pieces = nil
+		}
+	}
+	if b.pieces == nil {
+		return nil
+	}
+	return c.decode(ctx, b)
+}
+
+func (c *Chain) decode(ctx context.Context, b batch) error {
+	use := func(chunk *layer.Chunk, data []byte) error {
+		copied := 0
+		for _, piece := range b.pieces[chunk] {
+			copied += copy(b.target(piece), data[piece.Skip:])
+		}
+		// A reader who took all of a chunk is unlikely to come back for it soon.
+		if copied < len(data) {
+			c.cache.decoded.add(c.idOf(chunk), data)
+		}
+		return nil
+	}
+	chunks := layer.SortChunks(slices.Collect(maps.Keys(b.pieces)))
+	if len(chunks) == 1 {
+		return c.layers.Read(ctx, chunks, use)
+	}
+	err := c.request(ctx, chunks, needed)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(decoders)
+	for step := range slices.Chunk(chunks, decodeStep) {
+		group.Go(func() error { return c.layers.Read(ctx, step, use) })
+	}
+	return group.Wait()
+}
+
+// request starts to fetch those of some sorted chunks that the cache lacks, and does not wait for them.
+func (c *Chain) request(ctx context.Context, chunks []*layer.Chunk, priority Priority) error {
+	for run := range layer.Runs(chunks, maxRun, 0) {
+		_, err := c.cache.fetcher.begin(ctx, c.wantRun(run, priority), nil)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// maxRun is the most that fits in one request after it has been widened to whole pages.
+const maxRun = requestSize - 2*pageSize
+
+func (c *Chain) wantRun(run []*layer.Chunk, priority Priority) want {
+	stored := span{run[0].Offset, run[len(run)-1].End()}
+	return want{object: &c.objects[run[0].Layer()], span: stored, priority: priority, timeout: firstTimeout}
+}
+
+// File returns a reader of the file of that name, or nil. Its reads end when ctx does.
+func (c *Chain) File(ctx context.Context, name string) *io.SectionReader {
+	f := c.files[name]
+	if f == nil {
+		return nil
+	}
+	return io.NewSectionReader(fileReader{ctx, c, name}, 0, f.image.Size)
+}
+
+type fileReader struct {
+	ctx   context.Context
+	chain *Chain
+	name  string
+}
+
+func (r fileReader) ReadAt(p []byte, offset int64) (int, error) {
+	err := r.chain.ReadAt(r.ctx, r.name, p, offset)
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}

@@ -1,0 +1,85 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+const (
+	// warnEvery is how often a read that keeps failing is logged.
+	warnEvery = 10 * time.Second
+	// A request is made anew after firstTimeout. That doubles up to maxTimeout, because the link may only be slow.
+	firstTimeout = 30 * time.Second
+	maxTimeout   = 5 * time.Minute
+)
+
+// errOtherChain is the failure of a request that was made through another chain's hold.
+var errOtherChain = errors.New("another chain's request failed")
+
+// persist gets the wanted bytes until verify accepts them. Both p and verify may be nil.
+func (c *Cache) persist(ctx context.Context, w want, p []byte, verify func() error) error {
+	w.timeout = firstTimeout
+	retries := retrier{options: &c.options}
+	for {
+		err := c.fetcher.get(ctx, w, p)
+		if err == nil && verify != nil {
+			err = verify()
+			if err != nil {
+				c.wrongReads.Add(1)
+			}
+			if err != nil && !w.fresh {
+				w.fresh = true // so far only the cache is suspected
+				continue
+			}
+		}
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, errOtherChain):
+			w.alone = true
+		case errors.Is(err, errStalled):
+			c.options.Log.Warn("a read is still waiting for the store, or for a new URL", "error", err)
+			w.timeout = min(2*w.timeout, maxTimeout)
+		case !retries.wait(ctx, err):
+			return err
+		}
+	}
+}
+
+// A retrier paces the tries of one read. Whatever the store says about a held
+// layer may be a passing fault: a gateway with no backend says 404, and a proxy
+// may send any bytes. So only the catalog's word, that the hold is gone, is final.
+type retrier struct {
+	options *Options
+	began   time.Time // the first failure
+	warned  time.Time
+	pause   backoff.Backoff
+}
+
+// wait pauses after a failure, and reports whether to try again.
+func (r *retrier) wait(ctx context.Context, err error) bool {
+	if errors.Is(err, client.ErrReleased) || errors.Is(err, client.ErrClosed) || errors.Is(err, fs.ErrClosed) {
+		return false
+	}
+	now := time.Now()
+	if r.began.IsZero() {
+		r.began = now
+		r.warned = now
+	}
+	if r.options.GiveUpAfter != 0 && now.Sub(r.began) >= r.options.GiveUpAfter {
+		return false
+	}
+	if now.Sub(r.warned) >= warnEvery {
+		r.warned = now
+		r.options.Log.Warn("a read keeps failing, and waits for the right bytes; if the store is well, run tidemark fsck", "error", err)
+	}
+	_ = r.pause.Wait(ctx) // the next try reports a context that has ended
+	return true
+}
