@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
@@ -86,10 +87,13 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.draft.Seal(ctx); err != nil {
+	var seeding sync.WaitGroup
+	seeding.Go(func() { c.seed(ctx, l.relative, object) })
+	err = c.draft.Upload(ctx)
+	seeding.Wait()
+	if err != nil {
 		c.Release()
 		return nil, err
 	}
-	c.seed(ctx, l.relative, object)
 	return c, nil
 }

@@ -132,6 +132,9 @@ type PublishOptions struct {
 	// Last says that the volume is about to leave this host. A merge in the background
 	// would come too late, so the checkpoint merges first if the chain needs it.
 	Last bool
+	// Token, if set, makes a checkpoint safe to repeat. If one of the volume's last 16
+	// had it too, Publish returns that one's snapshot and acts like Discard.
+	Token string
 }
 
 // Publish makes a snapshot of the checkpoint, and returns once that is durable. It

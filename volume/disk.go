@@ -54,16 +54,28 @@ type imageRecord struct {
 type position struct {
 	Chain      chainRecord `json:"chain"`
 	Generation uint64      `json:"generation"`
+	Token      string      `json:"token,omitempty"` // as in PublishOptions
 }
+
+// A receipt is the outcome of a checkpoint that had a token.
+type receipt struct {
+	Token    string        `json:"token"`
+	Snapshot *api.Snapshot `json:"snapshot"`
+}
+
+// keptReceipts is how many a volume remembers.
+const keptReceipts = 16
 
 type volumeRecord struct {
 	Boot     string   `json:"boot"`
 	Name     string   `json:"name"`
+	Origin   string   `json:"origin,omitempty"`
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
-	Next *position `json:"next,omitempty"`
+	Next     *position `json:"next,omitempty"`
+	Receipts []receipt `json:"receipts,omitempty"` // oldest first
 }
 
 // idsPerClaim is how many IDs one synced write of idsFile is good for.

@@ -64,11 +64,15 @@ func (i *Image) ReadAt(ctx context.Context, p []byte, offset int64) (int, error)
 }
 
 // Retain keeps the Image and its hold until Release, even if its volumes are
-// closed. The caller must know that the Image is still in use.
-func (i *Image) Retain() {
+// closed. It returns false if that comes too late, and then needs no Release.
+func (i *Image) Retain() bool {
 	i.m.mu.Lock()
 	defer i.m.mu.Unlock()
+	if i.users == 0 {
+		return false
+	}
 	i.users++
+	return true
 }
 
 // Release undoes one Retain.
@@ -76,7 +80,7 @@ func (i *Image) Release() {
 	m := i.m
 	m.mu.Lock()
 	i.users--
-	last := i.users == 0 && m.images[i.id] == i
+	last := i.users == 0
 	if last {
 		delete(m.images, i.id)
 	}

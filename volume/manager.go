@@ -137,7 +137,7 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		defer base.Release()
-		v, err := m.newVolume(volumeRecord{Name: name, Snapshot: id}, base, nil, o)
+		v, err := m.newVolume(volumeRecord{Name: name, Origin: snapshot, Snapshot: id}, base, nil, o)
 		if err != nil {
 			return nil, err
 		}

@@ -60,18 +60,23 @@ func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency)
 	if !worthwhile {
 		return nil, nil
 	}
-	var data int64
-	for _, usage := range indexes.Usage()[from:] {
-		data += usage.Visible
-	}
-	return m.store(ctx, newLayer{
+	merged, err := m.store(ctx, newLayer{
 		relative: base,
 		above:    from,
 		sizes:    base.Sizes(),
-		data:     data,
+		data:     layer.MergeSize(indexes, from),
 		memory:   m.memory.merges,
 		build:    func(b layer.Builder) (*layer.Object, error) { return b.Merge(ctx, indexes, from) },
 	})
+	if err != nil {
+		return nil, err
+	}
+	// Sealing it now spares the next checkpoint that, and lets its bytes be read.
+	if err := merged.draft.Seal(ctx); err != nil {
+		merged.Release()
+		return nil, err
+	}
+	return merged, nil
 }
 
 // sharedLayers asks how many of the chain's first layers other snapshots use too.

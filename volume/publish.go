@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -36,12 +37,15 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := v.finishEarlier(ctx); err != nil {
 		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
 	}
+	if earlier := v.Published(o.Token); earlier != nil {
+		return earlier, nil
+	}
 	next, err := v.upload(ctx, generation, o.Last)
 	if err != nil {
 		return nil, err
 	}
 	record := v.record
-	record.Next = &position{Chain: next.record, Generation: generation}
+	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token}
 	if err := v.save(record); err != nil {
 		next.Release()
 		return nil, err
@@ -84,10 +88,10 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 	snapshot, err := v.next.chain.draft.PublishWith(ctx, o)
 	switch {
 	case err == nil:
-		return snapshot, v.advance(snapshot.Id)
+		return snapshot, v.advance(snapshot)
 	case errors.Is(err, client.ErrDeleted):
 		// Somebody has deleted it already, but its chain is ours to build on.
-		return nil, errors.Join(err, v.advance(""))
+		return nil, errors.Join(err, v.advance(nil))
 	case refused(err):
 		return nil, errors.Join(err, v.abandonNext())
 	}
@@ -100,11 +104,15 @@ func refused(err error) bool {
 	return !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
 }
 
-// advance is step 4.
-func (v *Volume) advance(snapshot string) error {
+// advance is step 4. The snapshot is nil if it has been deleted.
+func (v *Volume) advance(snapshot *api.Snapshot) error {
 	next := v.next
 	record := v.record
-	record.Snapshot = snapshot
+	record.Snapshot = snapshot.GetId()
+	if token := record.Next.Token; token != "" && snapshot != nil {
+		forgotten := max(0, len(record.Receipts)+1-keptReceipts)
+		record.Receipts = append(slices.Clone(record.Receipts[forgotten:]), receipt{token, snapshot})
+	}
 	record.Base = *record.Next
 	record.Next = nil
 	if err := v.save(record); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/volume/cache"
 	"github.com/tidemark/tidemark/volume/overlay"
 )
@@ -110,6 +111,8 @@ func (v *Volume) Mapped() *Image { return v.image }
 
 // A Status describes a Volume.
 type Status struct {
+	// Origin is the ID or the name that Open was given. It is empty after Create.
+	Origin string
 	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
 	// It may have been deleted since. Head is the ID of its last layer.
 	Snapshot, Head string
@@ -126,7 +129,7 @@ type Status struct {
 // Status makes no request.
 func (v *Volume) Status() Status {
 	v.mu.Lock()
-	status := Status{Snapshot: v.record.Snapshot, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
+	status := Status{Origin: v.record.Origin, Snapshot: v.record.Snapshot, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
 	base := v.base
 	v.mu.Unlock()
 	view, err := v.view()
@@ -147,6 +150,19 @@ func (v *Volume) Status() Status {
 		}
 	}
 	return status
+}
+
+// Published returns the snapshot of a recent checkpoint that had this token, or nil.
+// It also knows of one whose Publish was finished after its caller gave up or died.
+func (v *Volume) Published(token string) *api.Snapshot {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, r := range v.record.Receipts {
+		if r.Token == token {
+			return r.Snapshot
+		}
+	}
+	return nil
 }
 
 // view returns the files as they are now. The caller must release it.
