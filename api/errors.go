@@ -27,6 +27,7 @@ const (
 	HolderFenced     Reason = "holder_fenced"
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
+	AlreadyExists    Reason = "already_exists" // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	Unauthenticated  Reason = "unauthenticated"
@@ -45,6 +46,7 @@ var codes = map[Reason]connect.Code{
 	HolderFenced:     connect.CodeFailedPrecondition,
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,
+	AlreadyExists:    connect.CodeAlreadyExists,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
 	Unauthenticated:  connect.CodeUnauthenticated,
@@ -107,6 +109,16 @@ func StatedReason(err error) (Reason, bool) {
 			if detail, ok := value.(*ErrorDetail); ok {
 				return Reason(detail.Reason), true
 			}
+		}
+	}
+	return "", false
+}
+
+// ReasonIn returns the reason that err matches with errors.Is, if there is one.
+func ReasonIn(err error) (Reason, bool) {
+	for reason := range codes {
+		if errors.Is(err, reason) {
+			return reason, true
 		}
 	}
 	return "", false

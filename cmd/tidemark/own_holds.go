@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ledger"
 )
@@ -76,12 +75,9 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 // answer, because only shard 0 can give it, and holds on other shards must not
 // depend on that one. It still asks, in case the catalog has been restored.
 func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, error) {
-	name, err := os.Hostname()
+	name, err := r.machineName()
 	if err != nil {
 		return nil, err
-	}
-	if r.credential != nil && r.credential.Role == certs.Host {
-		name = r.credential.Name
 	}
 	// Without a boot ID all boots share a holder, which the journals can bear.
 	boot := cmp.Or(ledger.BootID(), "unknown")

@@ -47,12 +47,9 @@ type remote struct {
 func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, r *remote, args []string) error) *remote {
 	r := &remote{}
 	flags := cmd.Flags()
-	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
-	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more")
-	flags.StringVar(&r.credentialFile, "credential", "", "the `file` that says who you are (default $TIDEMARK_CREDENTIAL)")
+	r.namesCluster(cmd)
 	flags.DurationVar(&r.timeout, "timeout", timeout, "how long to keep trying; 0 is until done")
 	flags.BoolVar(&r.json, "json", false, "print JSON, one object on each line")
-	cmd.MarkFlagsMutuallyExclusive("cluster", "node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := r.connect(); err != nil {
 			return fmt.Errorf("%w: %w", errUsage, err)
@@ -73,6 +70,23 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		return err
 	}
 	return r
+}
+
+// namesCluster gives cmd the flags that r.connect needs.
+func (r *remote) namesCluster(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
+	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more")
+	flags.StringVar(&r.credentialFile, "credential", "", "the `file` that says who you are (default $TIDEMARK_CREDENTIAL)")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "node")
+}
+
+// machineName is the name under which this machine registers.
+func (r *remote) machineName() (string, error) {
+	if r.credential != nil && r.credential.Role == certs.Host {
+		return r.credential.Name, nil
+	}
+	return os.Hostname()
 }
 
 func (r *remote) connect() (err error) {

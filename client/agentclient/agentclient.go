@@ -1,0 +1,107 @@
+// Package agentclient calls a host's agent on its Unix socket.
+//
+// A call is repeated while the agent is restarting, until its context ends. A
+// refusal matches its reason, as in errors.Is(err, api.NotFound).
+package agentclient
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
+)
+
+// SocketName is the name of the socket in the agent's state directory.
+const SocketName = "agent.sock"
+
+const (
+	retryInterval = 20 * time.Millisecond
+	// maxAbsence is how long a call goes on trying while nobody listens. A restart
+	// takes much less, so after this time the agent is not running.
+	maxAbsence = 10 * time.Second
+)
+
+// A Client has the methods of the agent's API. It is safe for concurrent use.
+type Client struct {
+	api.AgentServiceClient
+	http *http.Client
+}
+
+// New returns a client of the agent at path, which is its socket or its state
+// directory. It does not wait for the agent.
+func New(path string) *Client {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		socket := path
+		info, err := os.Stat(path)
+		if err == nil && info.IsDir() {
+			socket = filepath.Join(path, SocketName)
+		}
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}
+	client := &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 32}}
+	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(retrying))
+	return &Client{AgentServiceClient: api.NewAgentServiceClient(client, "http://agent", retries), http: client}
+}
+
+// CheckpointVolume gives the request a token if it has none, so that the repeats
+// of this call make one snapshot.
+func (c *Client) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
+	if req.Token == "" {
+		req.Token = rand.Text()
+	}
+	return c.AgentServiceClient.CheckpointVolume(ctx, req)
+}
+
+// Close closes the client's idle connections. Volumes stay open.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// retrying repeats a call until the agent itself has answered it.
+func retrying(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		lastReached := time.Now()
+		for {
+			resp, err := call(ctx, req)
+			if err == nil {
+				return resp, nil
+			}
+			if connect.IsWireError(err) {
+				return nil, refusalOf(err)
+			}
+			if errors.Is(err, os.ErrPermission) {
+				return nil, fmt.Errorf("%w: %w", api.PermissionDenied, err)
+			}
+			network, isNetwork := errors.AsType[*net.OpError](err)
+			if !isNetwork || network.Op != "dial" {
+				lastReached = time.Now()
+			}
+			if time.Since(lastReached) > maxAbsence || !clock.Sleep(ctx, retryInterval) {
+				return nil, fmt.Errorf("%w: no answer from the agent: %w", api.Unavailable, err)
+			}
+		}
+	}
+}
+
+// A refusal is an error that the agent sent.
+type refusal struct {
+	message string
+	reason  api.Reason
+}
+
+func refusalOf(err error) error {
+	sent, _ := errors.AsType[*connect.Error](err)
+	reason, _ := api.StatedReason(err)
+	return &refusal{message: sent.Message(), reason: reason}
+}
+
+func (r *refusal) Error() string        { return r.message }
+func (r *refusal) Is(target error) bool { return target == r.reason }

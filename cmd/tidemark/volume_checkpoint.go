@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	req := &api.CheckpointVolumeRequest{}
+	cmd := &cobra.Command{
+		Use:   "checkpoint NAME",
+		Short: "Publish a volume's files as a snapshot, and print its ID once it is durable",
+		Long: `Checkpoint takes all files of a volume at one instant, and uploads what has changed.
+The volume stays open, and can be written meanwhile. If a checkpoint fails, nothing is
+lost: the next one has the same changes.`,
+		Example: `  tidemark volume checkpoint vm1 --label sandbox=17
+  tidemark volume checkpoint vm1 --last && tidemark volume close vm1`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
+	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
+	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it")
+	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
+	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
+		req.Name = args[0]
+		resp, err := a.CheckpointVolume(ctx, req)
+		if err != nil {
+			return err
+		}
+		a.row(resp.Snapshot.Id)
+		return a.object(resp, nil)
+	})
+	volumeGroup.AddCommand(cmd)
+}

@@ -1,0 +1,219 @@
+// Package agent is a host's one daemon. It is the host's holder, serves its volumes
+// as files, and answers the calls of api/agent.proto. docs/agent.md is its guide.
+//
+// Two processes make up an agent: a supervisor, and the server that Serve runs. The
+// server has no orderly shutdown to speak of. It leaves on disk whatever the next one
+// needs, at all times, so that an upgrade and a crash take the same path.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/agent/supervisor"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// MinMemoryBytes is the least Options.MemoryBytes in which an agent can work.
+const MinMemoryBytes = 256 << 20
+
+const (
+	// callGrace is how long the calls in progress may delay a stop. Their callers
+	// repeat them with the next server.
+	callGrace = 2 * time.Second
+	// requestGrace is the same for file requests, if the kernel will resend them.
+	requestGrace = 100 * time.Millisecond
+)
+
+// Options configure a server. Paths are absolute.
+type Options struct {
+	Mount, State string
+	// Cache is the directory of the host's cache of layers, and CacheBytes its size.
+	Cache      string
+	CacheBytes int64
+	// MemoryBytes bounds the server's own memory.
+	MemoryBytes int64
+	// Host is the name under which the machine registers.
+	Host string
+	// Group is the ID of the group that may enter the mount, beside the agent's user.
+	Group uint32
+	// NoResend makes the server behave as on a kernel before 6.9.
+	NoResend bool
+
+	Client *client.Client
+	Log    *slog.Logger
+}
+
+// An agent is the state of one server.
+type agent struct {
+	Options
+	health health.Registry
+	locks  keyedLocks
+
+	// ready is closed once the fields below it are set.
+	ready    chan struct{}
+	life     *life.Life
+	manager  *volume.Manager
+	requests *requestLog
+	fs       *volumefs.FS
+	fuse     *fusedev.Server
+}
+
+// Serve runs a server until ctx ends, the mount ends, or the host needs a new life.
+// The process must then exit, which releases what the next server waits for.
+func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
+	// The rest of the allowance is for the program's code and its threads' stacks.
+	debug.SetMemoryLimit(o.MemoryBytes - 96<<20)
+	pusher, err := fusedev.NewPusher(from.Device)
+	if err != nil {
+		return err
+	}
+	err = supervisor.BecomeServer(o.State)
+	if err != nil {
+		return err
+	}
+	a := &agent{Options: o, ready: make(chan struct{})}
+	stopCalls, err := a.listen()
+	if err != nil {
+		return err
+	}
+	supervisor.NotifyReady()
+	err = a.start(ctx, from, pusher)
+	if ctx.Err() != nil && err != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	a.Log.Info("serving", "mount", o.Mount, "holder", a.life.Host().ID(), "volumes", len(a.manager.Volumes()))
+	for _, lack := range a.lacks() {
+		a.Log.Warn(lack)
+	}
+
+	select {
+	case <-ctx.Done():
+	case <-a.lifeIsSpent(ctx):
+		err = a.life.Forget()
+	case err = <-a.fuse.Ended():
+		if errors.Is(err, syscall.ENODEV) { // it was unmounted
+			err = nil
+		}
+	}
+	stopCalls()
+	a.drainRequests()
+	return err
+}
+
+// start adopts the volumes of the last server, and begins to serve them.
+func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *fusedev.Pusher) error {
+	var err error
+	a.life, err = life.Begin(ctx, life.Options{
+		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,
+	})
+	if err != nil {
+		return err
+	}
+	// Work goes on after ctx has ended, for the requests that are being finished.
+	background := context.WithoutCancel(ctx)
+	go a.life.KeepAlive(background)
+	go a.life.FenceEarlier(background)
+
+	handles, err := volumefs.LoadHandles(filepath.Join(a.State, "open"), from.MountID)
+	if err != nil {
+		return err
+	}
+	a.requests, err = openRequestLog(filepath.Join(a.State, "requests"))
+	if err != nil {
+		return err
+	}
+	err = a.adoptVolumes(ctx, handles)
+	if err != nil {
+		return err
+	}
+	a.fs = volumefs.New(a.manager, volumefs.Options{
+		Mount: a.Mount, Group: a.Group, Disk: a.State, Handles: handles, Pusher: pusher, Log: a.Log,
+	})
+	a.fuse, err = fusedev.Serve(from.Device, a.fs, !a.NoResend)
+	if err != nil {
+		return err
+	}
+	close(a.ready)
+	return nil
+}
+
+// adoptVolumes tries until it succeeds, while VMs wait and the status says why.
+func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) error {
+	const key = "start"
+	defer a.health.Clear(key)
+	layers, err := cache.Open(a.Cache, cache.Options{
+		DiskBytes: a.CacheBytes, MemoryBytes: a.MemoryBytes / 8, IndexBytes: a.MemoryBytes / 8, Log: a.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the cache: %w", err)
+	}
+	// The first tries may find locks that a dying server is about to release.
+	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
+		a.manager, err = volume.NewManager(ctx, volume.Options{
+			Dir:         filepath.Join(a.State, "volumes"),
+			Host:        a.life.Host(),
+			Cache:       layers,
+			MemoryBytes: a.MemoryBytes / 4,
+			KeepImage:   handles.Uses,
+			Log:         a.Log,
+		})
+		if err == nil {
+			return nil
+		}
+		if delay == time.Second {
+			a.Log.Error("cannot adopt the volumes yet", "error", err)
+		}
+		a.health.Set(key, health.Problem{
+			Kind:   "agent_cannot_start",
+			What:   fmt.Sprint("the agent cannot read its volumes: ", err),
+			Advice: "Make room in the state directory, or repair it. VMs wait meanwhile.",
+		})
+		if !clock.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+}
+
+// lifeIsSpent returns a channel that is closed once the host has been fenced and
+// nothing is left of what it had open. The next server then begins a new life.
+func (a *agent) lifeIsSpent(ctx context.Context) <-chan struct{} {
+	spent := make(chan struct{})
+	go func() {
+		for clock.Sleep(ctx, 200*time.Millisecond) {
+			if a.life.Ended() != nil && len(a.manager.Volumes()) == 0 && len(a.manager.Images()) == 0 {
+				close(spent)
+				return
+			}
+		}
+	}()
+	return spent
+}
+
+// drainRequests answers the file requests that this server has taken. On a kernel
+// that cannot resend them it waits for all, since a VM would see the others fail.
+func (a *agent) drainRequests() {
+	ctx := context.Background()
+	if a.fuse.Resends() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, requestGrace)
+		defer cancel()
+	}
+	a.fuse.Drain(ctx)
+}

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/volume"
+)
+
+const maxTokenBytes = 128
+
+func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
+	if len(req.Token) > maxTokenBytes {
+		return nil, api.Errorf(api.InvalidArgument, "a token has at most %d bytes", maxTokenBytes)
+	}
+	err := a.awaitReady(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := a.manager.Volume(req.Name)
+	if v == nil {
+		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	}
+	if a.life.Ended() != nil {
+		return nil, volume.ErrFenced
+	}
+	checkpoint, pause, err := a.capture(ctx, v, req)
+	if err != nil {
+		return nil, err
+	}
+	defer checkpoint.Discard()
+	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Namespace: req.Namespace, Labels: req.Labels, Last: req.Last})
+	if err != nil {
+		return nil, err
+	}
+	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: pause.Microseconds()}, nil
+}
+
+// capture fixes what a checkpoint will have, and returns for how long that paused
+// the VM. A volume has one capture at a time, though uploads may overlap them.
+func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, time.Duration, error) {
+	unlock, err := a.locks.lock(ctx, fmt.Sprint("capture/", v.ID()))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer unlock()
+	switch req.Vmm.(type) {
+	case nil:
+		checkpoint, err := v.Freeze()
+		return checkpoint, 0, err
+	}
+	return nil, 0, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
+}

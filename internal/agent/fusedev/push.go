@@ -1,0 +1,111 @@
+package fusedev
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const pushThreads = 8
+
+// A Pusher puts bytes into the kernel's page cache before anybody asks for them.
+//
+// A push waits, even through SIGKILL, while one of its pages is locked by a read
+// that has no answer yet. If the server is killed at that moment, only the next
+// server can end the wait, and it needs the locks on the state directory first. So
+// pushes run on threads that have a descriptor table of their own, with no lock in
+// it. The locks are then released as soon as all other threads are gone.
+type Pusher struct {
+	device int
+	jobs   chan func()
+}
+
+// NewPusher starts the threads of a Pusher, which last as long as the process.
+// Call it before the process opens anything that it would not want duplicated for
+// a moment.
+func NewPusher(device int) (*Pusher, error) {
+	p := &Pusher{device: device, jobs: make(chan func())}
+	for range pushThreads {
+		started := make(chan error)
+		go p.run(started)
+		err := <-started
+		if err != nil {
+			return nil, fmt.Errorf("starting a thread to push pages: %w", err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Pusher) run(started chan<- error) {
+	runtime.LockOSThread()
+	if unix.Gettid() == os.Getpid() {
+		// /proc/self/fd shows the main thread's table, which must stay the shared one.
+		// While this goroutine occupies that thread, the next gets another.
+		next := make(chan error)
+		go p.run(next)
+		started <- <-next
+		runtime.UnlockOSThread()
+		return
+	}
+	err := keepOnly(p.device)
+	started <- err
+	if err != nil {
+		return
+	}
+	for job := range p.jobs {
+		job()
+	}
+}
+
+// keepOnly gives this thread its own descriptor table. That has the device, and
+// what Go's runtime uses on any thread: standard error and the poller.
+func keepOnly(device int) error {
+	// Opening a file first also makes the runtime create its poller.
+	entries, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return err
+	}
+	err = unix.Unshare(unix.CLONE_FILES)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		fd, _ := strconv.Atoi(entry.Name())
+		target, _ := os.Readlink("/proc/thread-self/fd/" + entry.Name())
+		isPoller := target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
+		if fd != unix.Stderr && fd != device && !isPoller {
+			unix.Close(fd)
+		}
+	}
+	return nil
+}
+
+// Push stores data at an offset of a file's cached pages. The kernel takes pages
+// only for a file that it has looked up, so path must be a name of the node.
+// The caller must hold no lock that a read of the file needs.
+func (p *Pusher) Push(node uint64, path string, offset int64, data []byte) error {
+	done := make(chan error, 1)
+	p.jobs <- func() {
+		err := p.store(node, offset, data)
+		if errors.Is(err, unix.ENOENT) {
+			_ = unix.Access(path, unix.F_OK) // if it fails, so does the next line
+			err = p.store(node, offset, data)
+		}
+		done <- err
+	}
+	return <-done
+}
+
+func (p *Pusher) store(node uint64, offset int64, data []byte) error {
+	var message [24]byte // struct fuse_notify_store_out
+	binary.NativeEndian.PutUint64(message[0:], node)
+	binary.NativeEndian.PutUint64(message[8:], uint64(offset))
+	binary.NativeEndian.PutUint32(message[16:], uint32(len(data)))
+	return notify(p.device, fuse.NOTIFY_STORE_CACHE, message[:], data)
+}

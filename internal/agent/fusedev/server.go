@@ -1,0 +1,261 @@
+package fusedev
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+)
+
+// These are from the kernel's include/uapi/linux/fuse.h.
+const (
+	opRead       = 15
+	opReadDir    = 28
+	opInterrupt  = 36
+	resentBit    = 1 << 63
+	ioctlClone   = 0x8004e500
+	outHeaderLen = 16
+)
+
+const (
+	requestBufferSize = maxTransfer + 4096
+	smallReplySize    = 512
+	// A transfer of up to smallTransfer bytes, such as a page fault, never waits for
+	// memory. Larger ones share largeTransferBytes.
+	smallTransfer      = 32 << 10
+	largeTransferBytes = 64 << 20
+	// maxIdleReaders bounds the threads that wait for a request.
+	maxIdleReaders = 8
+)
+
+// A Server answers the requests of one mount. Each runs in a goroutine of its
+// own, so one that waits for the store delays no other.
+type Server struct {
+	fd       int
+	resends  bool
+	protocol *fuse.ProtocolServer
+
+	requestBuffers bufferStack
+	replyBuffers   sync.Pool // of *[]byte, each for a large transfer
+	largeReads     *semaphore.Weighted
+
+	idle     atomic.Int32 // readers that wait for a request
+	readers  sync.WaitGroup
+	stopping atomic.Bool
+	ended    chan error
+}
+
+// Resent reports whether a request was first sent to an earlier server, which may
+// have carried it out.
+func Resent(header *fuse.InHeader) bool { return header.Unique&resentBit != 0 }
+
+// RequestID returns a number that differs for each request of a mount, and stays
+// the same when a request is resent.
+func RequestID(header *fuse.InHeader) uint64 { return header.Unique &^ resentBit }
+
+// Serve starts to answer a mount's requests, including those that an earlier
+// server took and never answered. No thread of an earlier server may still be able
+// to read the device. Without tryResend, it behaves as on a kernel before 6.9.
+func Serve(device int, fs fuse.RawFileSystem, tryResend bool) (*Server, error) {
+	o := options()
+	o.PanicHandler = func(cause any) fuse.Status {
+		// An error would reach a VM. If the process dies, the next one gets the request.
+		slog.Error("panic in the file system", "cause", cause, "stack", string(debug.Stack()))
+		os.Exit(2)
+		return fuse.EIO
+	}
+	s := &Server{
+		fd:             device,
+		protocol:       fuse.NewProtocolServer(fs, o),
+		requestBuffers: bufferStack{places: make(chan struct{}, largeTransferBytes/maxTransfer)},
+		largeReads:     semaphore.NewWeighted(largeTransferBytes / maxTransfer),
+		ended:          make(chan error, 1),
+	}
+	s.resends = tryResend && notify(device, fuse.NOTIFY_RESEND) == nil
+	if !s.resends {
+		// The requests that were read from a clone fail when the clone is closed. If
+		// they were read from the device, their callers would hang for ever.
+		clone, err := cloneDevice(device)
+		if err != nil {
+			return nil, fmt.Errorf("cloning %s: %w", devicePath, err)
+		}
+		s.fd = clone
+	}
+	err := unix.SetNonblock(s.fd, false) // an earlier server's Drain has set it
+	if err != nil {
+		return nil, err
+	}
+	s.startReader()
+	return s, nil
+}
+
+func cloneDevice(device int) (int, error) {
+	clone, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	err = unix.IoctlSetPointerInt(clone, ioctlClone, device)
+	if err != nil {
+		unix.Close(clone)
+		return 0, err
+	}
+	return clone, nil
+}
+
+// notify sends the kernel a message that answers no request.
+func notify(device int, code int32, parts ...[]byte) error {
+	length := outHeaderLen
+	for _, part := range parts {
+		length += len(part)
+	}
+	header := make([]byte, outHeaderLen)
+	binary.NativeEndian.PutUint32(header, uint32(length))
+	binary.NativeEndian.PutUint32(header[4:], uint32(-code)) // go-fuse's constants are negated
+	_, err := unix.Writev(device, append([][]byte{header}, parts...))
+	return err
+}
+
+// Resends reports whether the kernel gives a dead server's requests to the next.
+func (s *Server) Resends() bool { return s.resends }
+
+// Ended delivers the reason why the device can no longer be read. After an
+// unmount that is ENODEV.
+func (s *Server) Ended() <-chan error { return s.ended }
+
+func (s *Server) startReader() {
+	s.idle.Add(1)
+	s.readers.Go(s.read)
+}
+
+// read answers requests itself, which is faster than handing them to another
+// goroutine. It first makes sure that some other reader is waiting for the next.
+func (s *Server) read() {
+	smallRequest := make([]byte, 0, 4096)
+	var smallReply []byte
+	for {
+		buffer := s.requestBuffers.take()
+		n, err := s.readRequest(buffer)
+		if err != nil {
+			s.requestBuffers.put(buffer)
+			s.end(err)
+			return
+		}
+		if s.idle.Add(-1) == 0 {
+			s.startReader()
+		}
+		if n <= smallTransfer {
+			// A request may wait for minutes, and must not keep a large buffer meanwhile.
+			smallRequest = append(smallRequest[:0], buffer[:n]...)
+			s.requestBuffers.put(buffer)
+			s.answer(smallRequest, &smallReply)
+		} else {
+			s.answer(buffer[:n], &smallReply)
+			s.requestBuffers.put(buffer)
+		}
+		if s.idle.Add(1) > maxIdleReaders {
+			s.idle.Add(-1)
+			return
+		}
+	}
+}
+
+func (s *Server) readRequest(buffer []byte) (int, error) {
+	for !s.stopping.Load() {
+		n, err := unix.Read(s.fd, buffer)
+		if err != unix.EINTR && err != unix.ENOENT {
+			return n, err
+		}
+	}
+	return 0, unix.EAGAIN
+}
+
+func (s *Server) end(err error) {
+	if errors.Is(err, unix.EAGAIN) { // Drain asked for it
+		return
+	}
+	select {
+	case s.ended <- err:
+	default:
+	}
+}
+
+// answer carries out a request and writes its reply. It may grow *scratch.
+func (s *Server) answer(request []byte, scratch *[]byte) {
+	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	size := smallReplySize
+	switch header.Opcode {
+	case opInterrupt:
+		// Any signal to the caller causes this, and VMMs signal their threads all the
+		// time. The request goes on.
+		return
+	case opRead, opReadDir:
+		size += int((*fuse.ReadIn)(unsafe.Pointer(&request[0])).Size)
+	}
+	var reply []byte
+	if size <= smallReplySize+smallTransfer {
+		*scratch = slices.Grow((*scratch)[:0], size)
+		reply = (*scratch)[:size]
+	} else {
+		_ = s.largeReads.Acquire(context.Background(), 1) // only an ended context makes it fail
+		defer s.largeReads.Release(1)
+		large, _ := s.replyBuffers.Get().(*[]byte)
+		if large == nil {
+			large = new(make([]byte, smallReplySize+maxTransfer))
+		}
+		defer s.replyBuffers.Put(large)
+		reply = *large
+	}
+	n, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if n == 0 { // the request needs no reply
+		return
+	}
+	_, err := unix.Write(s.fd, reply[:n])
+	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
+		slog.Error("the kernel refused a reply", "opcode", header.Opcode, "error", err)
+	}
+}
+
+// Drain stops taking requests, and returns when those that were taken have been
+// answered or ctx has ended. New requests wait in the kernel for the next server.
+func (s *Server) Drain(ctx context.Context) {
+	drained := make(chan struct{})
+	go func() {
+		s.readers.Wait()
+		close(drained)
+	}()
+	s.stopping.Store(true)
+	_ = unix.SetNonblock(s.fd, true) // if it fails, ctx ends the wait
+	for {
+		wakeThreads()
+		select {
+		case <-drained:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// wakeThreads makes each thread that is blocked in a read start it again, so that
+// it notices that the device no longer blocks. Go ignores a spare SIGURG.
+func wakeThreads() {
+	tasks, _ := os.ReadDir("/proc/self/task")
+	for _, task := range tasks {
+		thread, _ := strconv.Atoi(task.Name())
+		_ = unix.Tgkill(os.Getpid(), thread, unix.SIGURG) // it may have ended
+	}
+}

@@ -1,0 +1,79 @@
+package life
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/health"
+)
+
+// KeepAlive sends heartbeats until ctx or the life ends.
+func (l *Life) KeepAlive(ctx context.Context) {
+	for {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		err := l.heartbeat(call, l.current.Holder)
+		cancel()
+		if errors.Is(err, api.HolderFenced) || errors.Is(err, api.NotFound) {
+			l.end(err)
+			return
+		}
+		l.reportContact(err)
+		wait := retryInterval
+		if err == nil {
+			// The jitter spreads out a fleet that an outage has brought into step.
+			wait = l.heartbeatInterval()
+			wait -= rand.N(wait / 5)
+		}
+		if !clock.Sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+func (l *Life) heartbeat(ctx context.Context, holder string) error {
+	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder})
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.interval = time.Duration(max(resp.IntervalMs, 100)) * time.Millisecond
+	return nil
+}
+
+func (l *Life) heartbeatInterval() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.interval
+}
+
+func (l *Life) reportContact(err error) {
+	const key = "catalog"
+	if err == nil {
+		l.o.Health.Clear(key)
+		return
+	}
+	l.o.Health.Set(key, health.Problem{
+		Kind:   "agent_catalog_unreachable",
+		What:   fmt.Sprint("the agent's calls to the catalog fail: ", err),
+		Advice: "Check the nodes' addresses, the credential and `tidemark status`. Open volumes go on working; opens and checkpoints wait.",
+	})
+}
+
+func (l *Life) end(cause error) {
+	l.mu.Lock()
+	l.ended = cause
+	l.mu.Unlock()
+	l.reportContact(nil)
+	l.o.Log.Error("this host has lost its holds; stop its VMs and close its volumes", "holder", l.current.Holder, "cause", cause)
+	l.o.Health.Set("fenced", health.Problem{
+		Kind:   "agent_fenced",
+		What:   fmt.Sprintf("holder %s has lost its holds: %v", l.current.Holder, cause),
+		Advice: "Stop this host's VMs, copy out any file that you need, and close its volumes. The agent then registers as a new holder.",
+	})
+}

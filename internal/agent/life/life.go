@@ -1,0 +1,164 @@
+// Package life keeps the agent's identity in the catalog. A life is one boot of one
+// machine, and has one holder. The package sends that holder's heartbeats, and fences
+// the machine's earlier lives when it is sure that they are over.
+package life
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/ledger"
+)
+
+const (
+	// callTimeout is how long a call may take before the agent reports a problem.
+	callTimeout   = 5 * time.Second
+	retryInterval = time.Second
+)
+
+// Options describe a machine.
+type Options struct {
+	// Path is the file in which the lives are recorded.
+	Path   string
+	Client *client.Client
+	// Host is the name under which a new life is registered.
+	Host   string
+	Health *health.Registry
+	Log    *slog.Logger
+}
+
+// An identity is what is recorded about one life.
+type identity struct {
+	Host    string  `json:"host"`
+	Boot    string  `json:"boot"`
+	Holder  string  `json:"holder"`
+	Machine machine `json:"machine"`
+}
+
+type record struct {
+	Current *identity `json:"current,omitempty"`
+	// Earlier has the lives that may still have holds.
+	Earlier []identity `json:"earlier,omitempty"`
+}
+
+// A Life is the present one. It is safe for concurrent use.
+type Life struct {
+	o       Options
+	current identity
+
+	mu       sync.Mutex
+	record   record
+	interval time.Duration // between heartbeats; 0 until the catalog has said
+	ended    error
+}
+
+// Begin returns this boot's life. If the file has it, Begin makes no request, so an
+// agent can restart while the catalog is away. Otherwise it waits for the catalog.
+func Begin(ctx context.Context, o Options) (*Life, error) {
+	boot := ledger.BootID()
+	if boot == "" {
+		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
+	}
+	l := &Life{o: o}
+	l.load()
+	if l.record.Current != nil && l.record.Current.Boot == boot {
+		l.current = *l.record.Current
+		return l, nil
+	}
+	holder, err := l.awaitHolder(ctx, boot)
+	if err != nil {
+		return nil, err
+	}
+	if l.record.Current != nil {
+		l.record.Earlier = append(l.record.Earlier, *l.record.Current)
+	}
+	l.current = identity{Host: o.Host, Boot: boot, Holder: holder, Machine: thisMachine()}
+	l.record.Current = &l.current
+	return l, l.save()
+}
+
+// load carries on without a damaged file. Registering again gives the same holder
+// within one boot, and the earlier lives are then left to an operator.
+func (l *Life) load() {
+	text, err := os.ReadFile(l.o.Path)
+	if err == nil {
+		err = json.Unmarshal(text, &l.record)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		l.record = record{}
+		l.o.Log.Error("cannot read the record of this host's lives, so no earlier one will be fenced", "path", l.o.Path, "error", err)
+	}
+}
+
+func (l *Life) save() error {
+	text, err := json.Marshal(l.record)
+	if err != nil {
+		return err
+	}
+	return dirs.WriteFile(l.o.Path, text)
+}
+
+func (l *Life) awaitHolder(ctx context.Context, boot string) (string, error) {
+	for {
+		holder, err := l.register(ctx, boot)
+		l.reportContact(err)
+		if err == nil {
+			return holder, nil
+		}
+		l.o.Log.Warn("cannot register this host yet", "error", err)
+		if !clock.Sleep(ctx, retryInterval) {
+			return "", ctx.Err()
+		}
+	}
+}
+
+// register returns a holder that has sent a heartbeat, so that its silence will mean
+// something. If this boot's holder has been fenced, it numbers a new one.
+func (l *Life) register(ctx context.Context, boot string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	name := boot
+	for number := 2; ; number++ {
+		host, err := l.o.Client.Register(ctx, l.o.Host, name)
+		if err == nil {
+			err = l.heartbeat(ctx, host.ID())
+		}
+		if err == nil {
+			return host.ID(), nil
+		}
+		if !errors.Is(err, api.HolderFenced) {
+			return "", err
+		}
+		name = fmt.Sprintf("%s.%d", boot, number)
+	}
+}
+
+// Host returns the life's holder.
+func (l *Life) Host() *client.Host { return l.o.Client.Host(l.current.Holder) }
+
+// Ended returns the catalog's refusal if the holder has been fenced, or is no longer known.
+func (l *Life) Ended() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ended
+}
+
+// Forget makes the next Begin register a new life. It is for one that has ended.
+func (l *Life) Forget() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.record.Current = nil
+	return l.save()
+}

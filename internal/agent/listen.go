@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/volume"
+)
+
+const maxRequestBytes = 1 << 20
+
+// listen serves the API until stop is called. Only the agent's user may connect,
+// because a caller acts with the host's credential.
+func (a *agent) listen() (stop func(), err error) {
+	path := filepath.Join(a.State, agentclient.SocketName)
+	err = os.Remove(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, fmt.Errorf("listening on %s: %w", path, err)
+	}
+	err = os.Chmod(path, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle(api.NewAgentServiceHandler(a,
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(withReasons))))
+	mux.Handle("GET /metrics", a.metricsHandler())
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // it ends only when stop is called
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), callGrace)
+		defer cancel()
+		_ = server.Shutdown(ctx) // the exit of the process ends what is left
+	}, nil
+}
+
+// withReasons gives each error the reason that a node would give it.
+func withReasons(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		resp, err := call(ctx, req)
+		if err != nil {
+			return nil, stateReason(err)
+		}
+		return resp, nil
+	}
+}
+
+func stateReason(err error) error {
+	if _, isStated := err.(*connect.Error); isStated {
+		return err
+	}
+	switch {
+	case errors.Is(err, volume.ErrFenced):
+		return api.Errorf(api.HolderFenced, "%v", err)
+	case errors.Is(err, volume.ErrClosed):
+		return api.Errorf(api.NotFound, "%v", err)
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return api.Errorf(api.Unavailable, "%v", err)
+	}
+	if reason, found := api.ReasonIn(err); found {
+		return api.Errorf(reason, "%s", strings.TrimPrefix(err.Error(), string(reason)+": "))
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err)
+}
+
+// awaitReady waits until the server has adopted its volumes.
+func (a *agent) awaitReady(ctx context.Context) error {
+	select {
+	case <-a.ready:
+		return nil
+	case <-ctx.Done():
+		return api.Errorf(api.Unavailable, "the agent is still starting; `tidemark agent status` says why")
+	}
+}

@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"context"
+	"sync"
+)
+
+// keyedLocks has a lock for every string. Its zero value is ready.
+type keyedLocks struct {
+	mu   sync.Mutex
+	held map[string]chan struct{} // each is closed when its lock is released
+}
+
+// lock waits for a key's lock, or until ctx ends.
+func (k *keyedLocks) lock(ctx context.Context, key string) (unlock func(), err error) {
+	for {
+		released, taken := k.try(key)
+		if taken {
+			return func() { k.release(key) }, nil
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (k *keyedLocks) try(key string) (released <-chan struct{}, taken bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if other := k.held[key]; other != nil {
+		return other, false
+	}
+	if k.held == nil {
+		k.held = map[string]chan struct{}{}
+	}
+	k.held[key] = make(chan struct{})
+	return nil, true
+}
+
+func (k *keyedLocks) release(key string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	close(k.held[key])
+	delete(k.held, key)
+}

@@ -1,0 +1,41 @@
+package agent
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// A requestLog has, for each volume's name, the request that opened it. That tells a
+// repeat from another request for the same name, also after a restart. It needs no
+// sync, because no volume can be used after a reboot.
+type requestLog struct{ dir string }
+
+func openRequestLog(dir string) (*requestLog, error) {
+	return &requestLog{dir: dir}, os.MkdirAll(dir, 0o700)
+}
+
+// record must be called before the volume is made.
+func (l *requestLog) record(name string, req proto.Message) error {
+	encoded, err := proto.Marshal(req)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(l.dir, name), append(kindOf(req), encoded...), 0o600)
+}
+
+// isRepeat reports whether req equals the request that is recorded for a name.
+func (l *requestLog) isRepeat(name string, req proto.Message) bool {
+	text, _ := os.ReadFile(filepath.Join(l.dir, name)) // what cannot be read equals nothing
+	encoded, sameKind := bytes.CutPrefix(text, kindOf(req))
+	recorded := req.ProtoReflect().New().Interface()
+	return sameKind && proto.Unmarshal(encoded, recorded) == nil && proto.Equal(recorded, req)
+}
+
+func (l *requestLog) forget(name string) {
+	_ = os.Remove(filepath.Join(l.dir, name)) // the next volume of that name replaces it
+}
+
+func kindOf(req proto.Message) []byte { return []byte(proto.MessageName(req) + "\n") }

@@ -1,0 +1,142 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/version"
+)
+
+// lowDiskBytes is the free space below which writes to volumes are about to fail.
+const lowDiskBytes = 256 << 20
+
+// GetAgentStatus answers at once, even while the server is starting.
+func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*api.GetAgentStatusResponse, error) {
+	status := &api.GetAgentStatusResponse{
+		Version:       version.String(),
+		Mount:         a.Mount,
+		ServerPid:     int32(os.Getpid()),
+		ResidentBytes: residentBytes(),
+		Problems:      a.problems(),
+	}
+	if a.isReady() {
+		status.Holder = a.life.Host().ID()
+		status.Volumes = int32(len(a.manager.Volumes()))
+		status.Lacks = a.lacks()
+	}
+	return status, nil
+}
+
+func (a *agent) isReady() bool {
+	select {
+	case <-a.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func residentBytes() int64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := self.Stat() // it is zero after an error
+	return int64(stat.ResidentMemory())
+}
+
+func (a *agent) problems() []*api.Problem {
+	var problems []*api.Problem
+	for _, p := range a.health.Problems() {
+		problems = append(problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
+	}
+	var disk unix.Statfs_t
+	err := unix.Statfs(a.State, &disk)
+	if free := int64(disk.Bavail) * disk.Bsize; err == nil && free < lowDiskBytes {
+		problems = append(problems, &api.Problem{
+			Kind:   "agent_disk_low",
+			What:   fmt.Sprintf("the disk of %s has %d MiB free, and writes to volumes fail when it is full", a.State, free>>20),
+			Advice: "Checkpoint or close volumes, lower --cache-size, or make the disk larger.",
+		})
+	}
+	if !a.isReady() {
+		return problems
+	}
+	for _, v := range a.manager.Volumes() {
+		if err := v.Status().Err; err != nil {
+			problems = append(problems, &api.Problem{
+				Kind:   "agent_volume_failed",
+				What:   fmt.Sprintf("volume %s: %v", v.Name(), err),
+				Advice: "If a checkpoint failed, take another. If the volume cannot be used, close it and open its last snapshot.",
+			})
+		}
+	}
+	return problems
+}
+
+// lacks says what this kernel cannot do.
+func (a *agent) lacks() []string {
+	var lacks []string
+	if !a.fuse.Resends() {
+		lacks = append(lacks, "This kernel cannot resend FUSE requests, which needs Linux 6.9. Upgrades are safe, "+
+			"but if the server is killed, the reads and writes that it had begun fail, and their VMs may crash.")
+	}
+	if !kernelIsAtLeast(6, 6) {
+		lacks = append(lacks, "This kernel cannot map a volume's writable files with MAP_SHARED, which needs Linux 6.6. VMMs do not need that.")
+	}
+	return lacks
+}
+
+func kernelIsAtLeast(major, minor int) bool {
+	var system unix.Utsname
+	_ = unix.Uname(&system) // it cannot fail with a valid pointer
+	var haveMajor, haveMinor int
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &haveMajor, &haveMinor)
+	return haveMajor > major || haveMajor == major && haveMinor >= minor
+}
+
+var (
+	problemsMetric = prometheus.NewDesc("tidemark_agent_problems", "The agent's present problems, by kind.", []string{"kind"}, nil)
+	volumesMetric  = prometheus.NewDesc("tidemark_agent_volumes", "The volumes that are open.", nil, nil)
+	dirtyMetric    = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes that were written to volumes, and are in no checkpoint yet.", nil, nil)
+)
+
+func (a *agent) metricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), uncheckedCollector(a.collect))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func (a *agent) collect(metrics chan<- prometheus.Metric) {
+	byKind := map[string]float64{}
+	for _, p := range a.problems() {
+		byKind[p.Kind]++
+	}
+	for kind, count := range byKind {
+		metrics <- prometheus.MustNewConstMetric(problemsMetric, prometheus.GaugeValue, count, kind)
+	}
+	var volumes, dirty float64
+	if a.isReady() {
+		for _, v := range a.manager.Volumes() {
+			volumes++
+			dirty += float64(v.Status().DirtyBytes)
+		}
+	}
+	metrics <- prometheus.MustNewConstMetric(volumesMetric, prometheus.GaugeValue, volumes)
+	metrics <- prometheus.MustNewConstMetric(dirtyMetric, prometheus.GaugeValue, dirty)
+}
+
+// An uncheckedCollector describes no metrics beforehand, since the kinds of problem vary.
+type uncheckedCollector func(chan<- prometheus.Metric)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc)           {}
+func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metrics) }

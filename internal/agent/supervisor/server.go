@@ -1,0 +1,68 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A server inherits two descriptors, and the mount's ID in a variable.
+const (
+	deviceFD        = 3
+	aliveFD         = 4
+	mountIDVariable = "TIDEMARK_AGENT_MOUNT_ID"
+)
+
+// An Inheritance is what a server gets from its supervisor.
+type Inheritance struct {
+	// Device is the mount's descriptor.
+	Device int
+	// MountID differs for each time that the file system is mounted.
+	MountID string
+}
+
+// Inherit returns the inheritance of this process, and false if it is not a server.
+func Inherit() (Inheritance, bool) {
+	id := os.Getenv(mountIDVariable)
+	if id == "" {
+		return Inheritance{}, false
+	}
+	// The programs that the server runs must not look like a living server.
+	syscall.CloseOnExec(deviceFD)
+	syscall.CloseOnExec(aliveFD)
+	os.Unsetenv(mountIDVariable)
+	return Inheritance{Device: deviceFD, MountID: id}, true
+}
+
+// BecomeServer waits until no thread of an earlier server can read a request or
+// write to the state directory. The lock that proves it is kept until this process
+// dies, and tells a later supervisor where to find the device.
+func BecomeServer(state string) error {
+	fd, err := unix.Open(serverLockPath(state), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", serverLockPath(state), err)
+	}
+	for {
+		err = unix.FcntlFlock(uintptr(fd), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK})
+		if err != unix.EINTR {
+			return err
+		}
+	}
+}
+
+// runningServer returns the process ID of the server of a state directory, or 0.
+func runningServer(state string) int {
+	file, err := os.Open(serverLockPath(state))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	err = unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock)
+	if err != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return int(lock.Pid)
+}

@@ -1,0 +1,200 @@
+// Package supervisor is the agent's small parent process. It keeps the mount's
+// descriptor open, and starts a new server whenever the last one dies. VMs then
+// see a short wait, where they would otherwise lose their memory and disks.
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/dirs"
+)
+
+const (
+	// A server that dies sooner than minUptime is probably failing to start, so the
+	// delay before the next one doubles, up to maxRestartDelay.
+	minUptime       = 250 * time.Millisecond
+	maxRestartDelay = 2 * time.Second
+
+	unmountInterval = 100 * time.Millisecond
+)
+
+// Options has absolute paths.
+type Options struct {
+	Mount, State string
+	// Program and Args start a server, which calls Inherit. The program is looked up
+	// again for each start, so that one can be upgraded.
+	Program string
+	Args    []string
+	Log     *slog.Logger
+}
+
+type supervisor struct {
+	Options
+	device  *os.File
+	mountID string
+	// stored means that systemd has the device too, and gives it to the next supervisor.
+	stored bool
+
+	server  *os.Process   // nil between servers
+	died    chan struct{} // closed when the server has died
+	started time.Time
+	delay   time.Duration
+}
+
+// Run mounts the file system, or takes over the one that an earlier agent left,
+// and keeps a server running. SIGHUP replaces the server. Run returns after SIGINT
+// or SIGTERM, as soon as that harms no VM, or at once after a second such signal.
+func Run(o Options) error {
+	signals := make(chan os.Signal, 4)
+	signal.Notify(signals, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
+	defer signal.Stop(signals)
+	lock, err := dirs.Lock(o.State, "another agent")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s := &supervisor{Options: o}
+	err = s.obtainMount()
+	if err != nil {
+		return err
+	}
+	defer s.device.Close()
+	s.stored = storeWithSystemd(s.device)
+	return s.supervise(signals)
+}
+
+func (s *supervisor) supervise(signals <-chan os.Signal) error {
+	restart := time.After(0)
+	var unmountTicks <-chan time.Time // nil until the agent is asked to stop
+	for {
+		select {
+		case <-restart:
+			s.startServer()
+		case <-s.died:
+			s.died = nil
+			s.server = nil
+			if !fusedev.Connected(s.device) {
+				return s.mountEnded(unmountTicks != nil)
+			}
+			restart = time.After(s.nextDelay())
+		case <-unmountTicks:
+			_ = unix.Unmount(s.Mount, 0) // it is busy, or already gone
+			if !fusedev.Connected(s.device) {
+				s.stopServer()
+				return nil
+			}
+		case received := <-signals:
+			switch {
+			case received == syscall.SIGHUP:
+				s.replaceServer()
+			case s.stored:
+				s.Log.Info("stopping; systemd keeps the mount, and VMs wait for the next agent")
+				s.stopServer()
+				return nil
+			case unmountTicks == nil:
+				s.Log.Info("stopping once no process uses the mount; a second signal stops at once, and breaks their files")
+				_ = unix.Unmount(s.Mount, 0)
+				unmountTicks = time.Tick(unmountInterval)
+			default:
+				_ = unix.Unmount(s.Mount, unix.MNT_FORCE|unix.MNT_DETACH)
+				s.signalServer(syscall.SIGKILL)
+				return nil
+			}
+		}
+	}
+}
+
+func (s *supervisor) mountEnded(wanted bool) error {
+	if wanted {
+		return nil
+	}
+	return fmt.Errorf("%s was unmounted, or its connection aborted; the volumes are kept for the next agent", s.Mount)
+}
+
+func (s *supervisor) nextDelay() time.Duration {
+	if time.Since(s.started) > minUptime {
+		s.delay = 0
+		return 0
+	}
+	s.delay = min(2*s.delay+10*time.Millisecond, maxRestartDelay)
+	return s.delay
+}
+
+// startServer sets s.died even if it fails, so that the start is tried again.
+func (s *supervisor) startServer() {
+	died := make(chan struct{})
+	s.died = died
+	s.started = time.Now()
+	// The server's death is seen as the end of a pipe. Waiting for its exit could take
+	// for ever: a thread that was pushing pages may be waiting for the next server.
+	alive, childEnd, err := os.Pipe()
+	if err != nil {
+		s.Log.Error("cannot start a server", "error", err)
+		close(died)
+		return
+	}
+	defer childEnd.Close()
+	go func() {
+		_, _ = io.Copy(io.Discard, alive)
+		alive.Close()
+		close(died)
+	}()
+	cmd := exec.Command(s.Program, s.Args...)
+	cmd.Env = append(os.Environ(), mountIDVariable+"="+s.mountID)
+	cmd.Stderr = os.Stderr
+	cmd.ExtraFiles = []*os.File{s.device, childEnd}
+	err = cmd.Start()
+	if err != nil {
+		s.Log.Error("cannot start a server", "error", err)
+		return
+	}
+	s.server = cmd.Process
+	go func() {
+		err := cmd.Wait()
+		if err != nil {
+			s.Log.Warn("the server ended", "pid", cmd.Process.Pid, "how", err)
+		}
+	}()
+}
+
+// replaceServer stops the server, unless the program that would replace it cannot run.
+func (s *supervisor) replaceServer() {
+	output, err := exec.Command(s.Program, append(s.Args, "--help")...).CombinedOutput()
+	if err != nil {
+		s.Log.Error("the server stays, because the new program does not run with these flags", "error", err, "output", string(output))
+		return
+	}
+	s.Log.Info("replacing the server", "program", s.Program)
+	s.signalServer(syscall.SIGTERM)
+}
+
+func (s *supervisor) stopServer() {
+	if s.server != nil {
+		s.signalServer(syscall.SIGTERM)
+		<-s.died
+	}
+}
+
+func (s *supervisor) signalServer(signal syscall.Signal) {
+	if s.server == nil {
+		return
+	}
+	err := s.server.Signal(signal)
+	if err != nil && !errors.Is(err, os.ErrProcessDone) {
+		s.Log.Error("cannot signal the server", "error", err)
+	}
+}
+
+func serverLockPath(state string) string { return filepath.Join(state, "server.lock") }

@@ -1,0 +1,141 @@
+package supervisor
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/dirs"
+)
+
+// takeOverTime is how long to wait for an earlier agent's processes to finish
+// starting or dying.
+const takeOverTime = 3 * time.Second
+
+// obtainMount sets s.device. It prefers the mount of an earlier agent, because VMs
+// may be using that one.
+func (s *supervisor) obtainMount() error {
+	s.device = storedWithSystemd()
+	if s.device != nil {
+		return s.adopt("systemd")
+	}
+	deadline := time.Now().Add(takeOverTime)
+	for {
+		pid := runningServer(s.State)
+		if pid != 0 {
+			err := s.takeFromServer(pid)
+			if !errors.Is(err, errServerEnding) {
+				return err
+			}
+		} else if s.mountPointIsFree() {
+			return s.mount()
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s is the mount of another agent, or of one that is still stopping; stop that one or choose another directory", s.Mount)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// The mount record has the ID and the path of the state directory's latest mount.
+func (s *supervisor) recordPath() string { return filepath.Join(s.State, "mount") }
+
+func (s *supervisor) mount() error {
+	err := os.MkdirAll(s.Mount, 0o700)
+	if err != nil {
+		return err
+	}
+	s.mountID = rand.Text()
+	err = dirs.WriteFile(s.recordPath(), []byte(s.mountID+" "+s.Mount))
+	if err != nil {
+		return err
+	}
+	s.device, err = fusedev.Mount(s.Mount)
+	return err
+}
+
+// adopt carries on with the mount that s.device belongs to.
+func (s *supervisor) adopt(from string) error {
+	record, err := os.ReadFile(s.recordPath())
+	if err != nil {
+		return fmt.Errorf("%s has a mount that this state directory does not know: %w", from, err)
+	}
+	id, path, _ := strings.Cut(string(record), " ")
+	if path != s.Mount {
+		return fmt.Errorf("this agent is still mounted at %s; give that as --mount, or unmount it first", path)
+	}
+	s.mountID = id
+	s.Log.Info("took over the mount", "from", from, "mount", s.Mount)
+	return nil
+}
+
+var errServerEnding = errors.New("the server is ending")
+
+// takeFromServer copies the device from a server that has outlived its supervisor,
+// and asks that server to stop. The next one waits until it has.
+func (s *supervisor) takeFromServer(pid int) error {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return takeOverError(pid, err)
+	}
+	defer unix.Close(process)
+	if runningServer(s.State) != pid { // the number may have been reused
+		return errServerEnding
+	}
+	fd, err := unix.PidfdGetfd(process, deviceFD, 0)
+	if err != nil {
+		return takeOverError(pid, err)
+	}
+	s.device = os.NewFile(uintptr(fd), "/dev/fuse")
+	if !fusedev.Connected(s.device) {
+		s.device.Close()
+		return errServerEnding
+	}
+	err = s.adopt("the running server")
+	if err != nil {
+		return err
+	}
+	_ = unix.PidfdSendSignal(process, unix.SIGTERM, nil, 0) // it may have died meanwhile
+	return nil
+}
+
+func takeOverError(pid int, err error) error {
+	if err == unix.ESRCH || err == unix.EBADF {
+		return errServerEnding
+	}
+	return fmt.Errorf("process %d still serves the mount, and cannot be taken over: %w; that needs Linux 5.6 and CAP_SYS_PTRACE", pid, err)
+}
+
+// mountPointIsFree reports whether no agent's file system is at the mount point.
+// It detaches one whose processes have all died, which nothing can revive.
+func (s *supervisor) mountPointIsFree() bool {
+	mounts, _ := procfs.GetMounts() // without the table, mounting on top is the best guess
+	mounted := false
+	for _, m := range mounts {
+		path := strings.ReplaceAll(m.MountPoint, `\040`, " ")
+		mounted = mounted || m.FSType == fusedev.Type && path == s.Mount
+	}
+	if !mounted {
+		return true
+	}
+	// While a mount lives and has no server, asking it blocks.
+	answer := make(chan error, 1)
+	go func() { answer <- unix.Statfs(s.Mount, new(unix.Statfs_t)) }()
+	select {
+	case err := <-answer:
+		if err == unix.ENOTCONN || err == unix.ECONNABORTED {
+			s.Log.Warn("replacing a dead mount; the VMs that used it must be restarted", "mount", s.Mount)
+			_ = unix.Unmount(s.Mount, unix.MNT_DETACH) // the next turn sees whether it worked
+		}
+	case <-time.After(200 * time.Millisecond):
+	}
+	return false
+}

@@ -1,0 +1,247 @@
+package volumefs
+
+import (
+	"errors"
+	iofs "io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+	"unicode/utf8"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	// forever is how long the kernel may remember what never changes.
+	forever = 365 * 24 * time.Hour
+	// preferredTransfer makes ordinary tools read and write in large pieces.
+	preferredTransfer = 1 << 20
+)
+
+// IsHidden reports whether a file is one of Tidemark's own, which the mount does not show.
+func IsHidden(name string) bool { return strings.HasPrefix(name, ".tidemark.") }
+
+// Lookup tells the kernel to ask again each time, except for a mapped memory file.
+// That is why the agent never has to invalidate a name, which could block it.
+func (fs *FS) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	node := fs.child(header.NodeId, name)
+	if node == nil {
+		return fuse.ENOENT
+	}
+	fs.describeEntry(node, out)
+	return fuse.OK
+}
+
+func (fs *FS) describeEntry(node any, out *fuse.EntryOut) {
+	out.SetAttrTimeout(fs.describe(node, &out.Attr))
+	out.NodeId = out.Attr.Ino
+	if _, isImage := node.(*image); isImage {
+		// The kernel drops a file's cached pages when it forgets the file's last name.
+		out.SetEntryTimeout(forever)
+	}
+}
+
+// child returns the node that has a name in a directory, or nil.
+func (fs *FS) child(parent uint64, name string) any {
+	if parent == fuse.FUSE_ROOT_ID {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if d := fs.directories[name]; d != nil {
+			return d
+		}
+		return nil
+	}
+	d, isDirectory := fs.node(parent).(*directory)
+	if !isDirectory || IsHidden(name) {
+		return nil
+	}
+	if d.image != nil {
+		switch memory := d.image.content.Name(); name {
+		case memory:
+			return d.image
+		case memory + DiffSuffix:
+			name = memory
+		}
+	}
+	content := d.volume.File(name)
+	if content == nil {
+		return nil
+	}
+	return fs.fileNode(d, content)
+}
+
+// names lists a directory, in order.
+func (fs *FS) names(id uint64) []string {
+	if id == fuse.FUSE_ROOT_ID {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		return slices.Sorted(maps.Keys(fs.directories))
+	}
+	d, isDirectory := fs.node(id).(*directory)
+	if !isDirectory {
+		return nil
+	}
+	var names []string
+	for _, content := range d.volume.Files() {
+		if !IsHidden(content.Name()) {
+			names = append(names, content.Name())
+		}
+	}
+	if d.image != nil {
+		names = append(names, d.image.content.Name()+DiffSuffix)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// describe fills in a node's attributes, and returns how long they stay true.
+//
+// Only the mount's root keeps users out. Whoever is given a volume's directory, as
+// a jailed VMM is by a bind mount, may use it under any user ID.
+func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
+	*attr = fuse.Attr{Nlink: 1, Mtime: uint64(fs.started.Unix()), Blksize: preferredTransfer}
+	attr.Owner = fuse.Owner{Uid: uint32(os.Geteuid()), Gid: fs.o.Group}
+	valid := time.Second
+	switch node := node.(type) {
+	case *directory:
+		attr.Ino = node.id
+		attr.Mode = fuse.S_IFDIR | 0o777
+	case *file:
+		attr.Ino = node.id
+		attr.Mode = fuse.S_IFREG | 0o666
+		attr.Size = uint64(node.content.Size())
+		attr.Mtime = uint64(node.modified.Load())
+		valid = 0 // a checkpoint can replace a file behind the kernel's back
+	case *image:
+		attr.Ino = node.id
+		attr.Mode = fuse.S_IFREG | 0o666 // see mayOpenWritable
+		attr.Size = uint64(node.content.Size())
+		valid = forever
+	default:
+		attr.Ino = fuse.FUSE_ROOT_ID
+		attr.Mode = fuse.S_IFDIR | 0o550
+	}
+	attr.Atime = attr.Mtime
+	attr.Ctime = attr.Mtime
+	attr.Blocks = (attr.Size + 511) / 512
+	return valid
+}
+
+func (fs *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	node := fs.node(in.NodeId)
+	if node == nil && in.NodeId != fuse.FUSE_ROOT_ID {
+		return stale
+	}
+	out.SetTimeout(fs.describe(node, &out.Attr))
+	return fuse.OK
+}
+
+func (fs *FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.OK }
+
+func (fs *FS) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+// ReadDir lists in the order of the names' hashes, and uses those as positions. A
+// listing that takes several requests then skips nothing while other names come and go.
+func (fs *FS) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	byPosition := map[uint64]string{}
+	for _, name := range fs.names(in.NodeId) {
+		byPosition[nodeID(0, name)] = name
+	}
+	for _, position := range slices.Sorted(maps.Keys(byPosition)) {
+		if position <= in.Offset {
+			continue
+		}
+		name := byPosition[position]
+		node := fs.child(in.NodeId, name)
+		if node == nil {
+			continue
+		}
+		var attr fuse.Attr
+		fs.describe(node, &attr)
+		fits := out.AddDirEntry(fuse.DirEntry{Name: name, Ino: attr.Ino, Mode: attr.Mode, Off: position})
+		if !fits {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+// Create succeeds if the file exists. The kernel has just found that it does not,
+// so an earlier server made it for this same request.
+func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	d, status := fs.directoryToChange(in.NodeId, name)
+	if !status.Ok() {
+		return status
+	}
+	if layer.CheckName(name) != nil || !utf8.ValidString(name) {
+		return fuse.EINVAL
+	}
+	_, err := d.volume.CreateFile(name)
+	if err != nil && !errors.Is(err, iofs.ErrExist) {
+		return fs.statusOf(d, name, err)
+	}
+	node := fs.child(in.NodeId, name)
+	if node == nil {
+		return stale
+	}
+	fs.describeEntry(node, &out.EntryOut)
+	out.OpenFlags = fileOpenFlags
+	return fuse.OK
+}
+
+func (fs *FS) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	d, status := fs.directoryToChange(header.NodeId, name)
+	if !status.Ok() {
+		return status
+	}
+	f, exists := fs.child(header.NodeId, name).(*file)
+	if !exists {
+		if fusedev.Resent(header) {
+			return fuse.OK
+		}
+		return fuse.ENOENT
+	}
+	err := d.volume.RemoveFile(name)
+	if err != nil {
+		return fs.statusOf(d, name, err)
+	}
+	fs.nodes.Delete(f.id)
+	return fuse.OK
+}
+
+// Rename answers as if the names were on different disks, so that `mv` copies.
+func (fs *FS) Rename(<-chan struct{}, *fuse.RenameIn, string, string) fuse.Status {
+	return fuse.EXDEV
+}
+
+// directoryToChange returns a directory if the name may be added to it or removed.
+func (fs *FS) directoryToChange(id uint64, name string) (*directory, fuse.Status) {
+	if id == fuse.FUSE_ROOT_ID || IsHidden(name) {
+		return nil, fuse.EPERM
+	}
+	d, isDirectory := fs.node(id).(*directory)
+	if !isDirectory {
+		return nil, stale
+	}
+	if d.image != nil && strings.TrimSuffix(name, DiffSuffix) == d.image.content.Name() {
+		return nil, fuse.EPERM
+	}
+	return d, fuse.OK
+}
+
+// StatFs reports the room on the disk that takes the writes.
+func (fs *FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(fs.o.Disk, &disk)
+	if err != nil {
+		return fuse.ToStatus(err)
+	}
+	out.FromStatfsT(&disk)
+	return fuse.OK
+}

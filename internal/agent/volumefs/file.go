@@ -1,0 +1,172 @@
+package volumefs
+
+import (
+	"context"
+	"errors"
+	"io"
+	iofs "io/fs"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/volume"
+)
+
+// Writable files bypass the kernel's page cache. A guest has a cache of its own,
+// and the mount's read-ahead of one page would make a disk crawl.
+const fileOpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_NOFLUSH
+
+// stale is the answer about a file that was removed, or whose volume was closed.
+const stale = fuse.Status(unix.ESTALE)
+
+func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	switch node := fs.node(in.NodeId).(type) {
+	case *file:
+		out.OpenFlags = fileOpenFlags
+		return fuse.OK
+	case *image:
+		return fs.openImage(node, in, out)
+	}
+	return stale
+}
+
+func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if node, isImage := fs.node(in.NodeId).(*image); isImage {
+		fs.closeImage(node, in.Fh)
+	}
+}
+
+func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	ctx := newCallerContext(in.Pid)
+	defer ctx.finish()
+	buffer = buffer[:in.Size]
+	switch node := fs.node(in.NodeId).(type) {
+	case *file:
+		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
+		if err != nil && err != io.EOF {
+			return nil, fs.fileStatus(node, err)
+		}
+		return fuse.ReadResultData(buffer[:n]), fuse.OK
+	case *image:
+		return fs.readImage(ctx, node, buffer, int64(in.Offset))
+	}
+	return nil, stale
+}
+
+// writable returns the file that a request wants to change.
+func (fs *FS) writable(header *fuse.InHeader, change string) (*file, fuse.Status) {
+	switch node := fs.node(header.NodeId).(type) {
+	case *file:
+		node.touch()
+		return node, fuse.OK
+	case *image:
+		return nil, fs.refuse(node, header, change)
+	}
+	return nil, stale
+}
+
+func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	f, status := fs.writable(&in.InHeader, "write")
+	if !status.Ok() {
+		return 0, status
+	}
+	if f.isDiff && int64(in.Offset)+int64(len(data)) > f.content.Size() {
+		return 0, fuse.Status(unix.EFBIG)
+	}
+	ctx := newCallerContext(in.Pid)
+	defer ctx.finish()
+	n, err := f.content.WriteAt(ctx, data, int64(in.Offset))
+	return uint32(n), fs.fileStatus(f, err)
+}
+
+// SetAttr changes only sizes. It ignores owners, modes and times without an error,
+// because scripts that set up a jail change them as a matter of course.
+func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if size, resizes := in.GetSize(); resizes {
+		f, status := fs.writable(&in.InHeader, "truncate")
+		if status.Ok() {
+			status = fs.truncate(f, int64(size))
+		}
+		if !status.Ok() {
+			return status
+		}
+	}
+	return fs.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
+}
+
+// truncate never changes a diff. A program that empties one and restores its size
+// is starting a sparse file in which a hole means "unchanged", and that is already
+// what an unwritten page of the diff means. Any other size is that of another VM.
+func (fs *FS) truncate(f *file, size int64) fuse.Status {
+	switch {
+	case size == f.content.Size():
+		return fuse.OK
+	case !f.isDiff:
+		return fs.fileStatus(f, f.content.Truncate(size))
+	case size == 0:
+		return fuse.OK
+	}
+	fs.o.Log.Warn("refused to resize a memory diff", "volume", f.directory.volume.Name(), "size", f.content.Size(), "wanted", size)
+	return fuse.EINVAL
+}
+
+// Fallocate reserves no room, so a later write can still find the disk full.
+func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	f, status := fs.writable(&in.InHeader, "fallocate")
+	if !status.Ok() {
+		return status
+	}
+	// In a diff, a hole could mean either "zeros" or "unchanged".
+	if f.isDiff || in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return fuse.Status(unix.EOPNOTSUPP)
+	}
+	ctx := newCallerContext(in.Pid)
+	defer ctx.finish()
+	var err error
+	if in.Mode&zeroing != 0 {
+		err = f.content.PunchHole(ctx, int64(in.Offset), int64(in.Length))
+	}
+	end := int64(in.Offset + in.Length)
+	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > f.content.Size() {
+		err = f.content.Truncate(end)
+	}
+	return fs.fileStatus(f, err)
+}
+
+// Fsync never uploads: a VMM syncs its disks while its VM is paused.
+func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	switch node := fs.node(in.NodeId).(type) {
+	case *file:
+		return fs.fileStatus(node, node.content.Sync())
+	case *image:
+		return fuse.OK
+	}
+	return stale
+}
+
+func (fs *FS) fileStatus(f *file, err error) fuse.Status {
+	return fs.statusOf(f.directory, f.name, err)
+}
+
+// statusOf turns a volume's error into an error number. It logs those for which the
+// number says too little.
+func (fs *FS) statusOf(d *directory, name string, err error) fuse.Status {
+	switch {
+	case err == nil:
+		return fuse.OK
+	case errors.Is(err, volume.ErrClosed), errors.Is(err, iofs.ErrNotExist):
+		return stale
+	case errors.Is(err, context.Canceled):
+		return fuse.EINTR
+	}
+	fs.warnings.Do(func() {
+		fs.o.Log.Warn("a request failed", "volume", d.volume.Name(), "file", name, "error", err)
+	})
+	for _, number := range []unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EFBIG, unix.EINVAL} {
+		if errors.Is(err, number) {
+			return fuse.Status(number)
+		}
+	}
+	return fuse.EIO
+}

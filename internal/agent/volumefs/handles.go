@@ -1,0 +1,94 @@
+package volumefs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// Handles records which mapped memory files are open, as one empty file for each
+// handle. The kernel does not tell a new server what is open, and an image must
+// keep its chain for as long as a VM maps it.
+type Handles struct {
+	dir string
+
+	mu   sync.Mutex
+	open map[uint64]map[uint64]bool // by image, then by handle
+}
+
+// LoadHandles returns the handles of a mount, which it keeps under dir. It removes
+// those of earlier mounts, which can no longer be read from.
+func LoadHandles(dir, mountID string) (*Handles, error) {
+	h := &Handles{dir: filepath.Join(dir, mountID), open: map[uint64]map[uint64]bool{}}
+	err := os.MkdirAll(h.dir, 0o700)
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, mount := range mounts {
+		if mount.Name() != mountID {
+			_ = os.RemoveAll(filepath.Join(dir, mount.Name())) // the next server tries again
+		}
+	}
+	entries, err := os.ReadDir(h.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		var image, handle uint64
+		_, err := fmt.Sscanf(entry.Name(), "%d-%d", &image, &handle)
+		if err == nil {
+			h.remember(image, handle)
+		}
+	}
+	return h, nil
+}
+
+// Uses reports whether any process has an image open or mapped.
+func (h *Handles) Uses(image uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.open[image]) > 0
+}
+
+func (h *Handles) path(image, handle uint64) string {
+	return filepath.Join(h.dir, fmt.Sprintf("%d-%d", image, handle))
+}
+
+func (h *Handles) remember(image, handle uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open[image] == nil {
+		h.open[image] = map[uint64]bool{}
+	}
+	h.open[image][handle] = true
+}
+
+// add needs no sync, because no mount outlives the machine.
+func (h *Handles) add(image, handle uint64) error {
+	err := os.WriteFile(h.path(image, handle), nil, 0o600)
+	if err == nil {
+		h.remember(image, handle)
+	}
+	return err
+}
+
+func (h *Handles) remove(image, handle uint64) error {
+	h.mu.Lock()
+	delete(h.open[image], handle)
+	if len(h.open[image]) == 0 {
+		delete(h.open, image)
+	}
+	h.mu.Unlock()
+	err := os.Remove(h.path(image, handle))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package volumefs
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// readRetryInterval is the time between tries at a read of memory that has failed.
+const readRetryInterval = 250 * time.Millisecond
+
+// An image is a mapped memory file. It is one node for all the volumes that share
+// it, so their VMs share its pages. It lasts while a volume or an open file uses it,
+// and has one Retain of its content for that long.
+type image struct {
+	id      uint64
+	content *volume.Image
+	paths   []string // one in each volume that has it; guarded by FS.mu
+}
+
+func (i *image) removePath(path string) {
+	i.paths = slices.DeleteFunc(i.paths, func(p string) bool { return p == path })
+}
+
+// retainImage returns the node of an image, which it makes if need be. The caller holds fs.mu.
+func (fs *FS) retainImage(content *volume.Image) *image {
+	id := nodeID(content.ID(), "")
+	node, exists := fs.node(id).(*image)
+	if !exists {
+		content.Retain()
+		node = &image{id: id, content: content}
+		fs.nodes.Store(id, node)
+	}
+	return node
+}
+
+// releaseIfUnused lets go of an image's chain if nothing can read it any more. The caller holds fs.mu.
+func (fs *FS) releaseIfUnused(i *image) {
+	if len(i.paths) > 0 || fs.o.Handles.Uses(i.content.ID()) {
+		return
+	}
+	if fs.nodes.CompareAndDelete(i.id, i) {
+		if fs.o.Released != nil {
+			fs.o.Released(i.content)
+		}
+		i.content.Release()
+	}
+}
+
+func (fs *FS) openImage(i *image, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	access := in.Flags & unix.O_ACCMODE
+	if access == unix.O_WRONLY || access == unix.O_RDWR && !mayOpenWritable(in.Pid, i.content.Name()) {
+		return fs.refuse(i, &in.InHeader, "open for writing")
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.node(i.id) != i {
+		return stale
+	}
+	out.Fh = fusedev.RequestID(&in.InHeader)
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	err := fs.o.Handles.add(i.content.ID(), out.Fh)
+	if err != nil {
+		fs.o.Log.Error("cannot record that a memory file is open", "error", err)
+	}
+	return fuse.ToStatus(err)
+}
+
+// closeImage is called once a descriptor has been closed and its mappings are gone.
+func (fs *FS) closeImage(i *image, handle uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	err := fs.o.Handles.remove(i.content.ID(), handle)
+	if err != nil {
+		fs.o.Log.Error("cannot record that a memory file was closed", "error", err)
+	}
+	fs.releaseIfUnused(i)
+}
+
+func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status {
+	fs.warnings.Do(func() {
+		name := i.content.Name()
+		fs.o.Log.Warn("refused to change a mapped memory file; write to "+name+DiffSuffix+`, or open the volume with --memory ""`,
+			"file", name, "request", change, "pid", header.Pid)
+	})
+	return fuse.EROFS
+}
+
+// readImage returns all the bytes that were asked for, however long that takes. A
+// failure would kill the VM, and after a short read the kernel would take the file
+// to have shrunk, and discard the guest's own writes beyond that point.
+func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
+	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
+	buffer = buffer[:length]
+	for {
+		n, err := i.content.ReadAt(ctx, buffer, offset)
+		if n == len(buffer) && (err == nil || err == io.EOF) {
+			return fuse.ReadResultData(buffer), fuse.OK
+		}
+		fs.warnings.Do(func() {
+			fs.o.Log.Warn("a read of memory is waiting", "head", i.content.Head(), "offset", offset, "error", err)
+		})
+		// The kernel reads the page again for any other process that waits for it.
+		if !clock.Sleep(ctx, readRetryInterval) {
+			return nil, fuse.EINTR
+		}
+	}
+}
+
+// Push puts whole pages of an image into the kernel's page cache, so that VMs do
+// not fault on them. The data must be the image's own bytes. The caller must hold
+// no lock that a read of the image needs.
+func (fs *FS) Push(content *volume.Image, offset int64, data []byte) error {
+	page := int64(os.Getpagesize())
+	end := offset + int64(len(data))
+	// The kernel would grow the file to fit a push, and zero the rest of a partial page.
+	if offset < 0 || offset%page != 0 || end > content.Size() || end%page != 0 && end != content.Size() {
+		return fmt.Errorf("bytes %d to %d are not whole pages of a memory file of %d bytes", offset, end, content.Size())
+	}
+	i, exists := fs.node(nodeID(content.ID(), "")).(*image)
+	if !exists {
+		return volume.ErrClosed
+	}
+	// With no path, a process has the file open, so the kernel knows it.
+	var path string
+	fs.mu.Lock()
+	if len(i.paths) > 0 {
+		path = i.paths[0]
+	}
+	fs.mu.Unlock()
+	return fs.o.Pusher.Push(i.id, path, offset, data)
+}

@@ -1,0 +1,192 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// defaultMemory is the name of the file that is mapped, unless a request says otherwise.
+const defaultMemory = "memory"
+
+// releaseGrace is how long a close waits for its holds to be released. After that
+// it succeeds, and releasing goes on in the background.
+const releaseGrace = 2 * time.Second
+
+func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
+	if req.Snapshot == "" {
+		return nil, api.Errorf(api.InvalidArgument, "give the snapshot to open")
+	}
+	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
+		return a.manager.Open(ctx, req.Name, req.Snapshot, o)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.OpenVolumeResponse{Volume: a.describe(v)}, nil
+}
+
+func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) (*api.CreateVolumeResponse, error) {
+	for name, size := range req.Files {
+		if layer.CheckName(name) != nil || volumefs.IsHidden(name) || size < 0 {
+			return nil, api.Errorf(api.InvalidArgument, "there can be no file %q of %d bytes", name, size)
+		}
+	}
+	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
+		return a.manager.Create(ctx, req.Name, req.Files, o)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.CreateVolumeResponse{Volume: a.describe(v)}, nil
+}
+
+// lockName keeps other opens and closes of a name waiting.
+func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err error) {
+	err = layer.CheckName(name)
+	if err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "the volume's name: %v", err)
+	}
+	err = a.awaitReady(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.locks.lock(ctx, "name/"+name)
+}
+
+// addVolume makes a volume and shows it in the mount, unless req has already done so.
+func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, memory *string,
+	makeVolume func(volume.OpenOptions) (*volume.Volume, error),
+) (*volume.Volume, error) {
+	unlock, err := a.lockName(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if a.life.Ended() != nil {
+		return nil, volume.ErrFenced
+	}
+	if v := a.manager.Volume(name); v != nil {
+		return v, a.checkRepeat(v, req)
+	}
+	err = a.requests.record(name, req)
+	if err != nil {
+		return nil, err
+	}
+	o := volume.OpenOptions{Memory: defaultMemory}
+	if memory != nil {
+		o.Memory = *memory
+	}
+	v, err := makeVolume(o)
+	if err != nil {
+		a.requests.forget(name)
+		return nil, err
+	}
+	err = checkMemory(v, o.Memory)
+	if err != nil {
+		return nil, errors.Join(err, a.removeVolume(ctx, v))
+	}
+	a.fs.Add(v)
+	return v, nil
+}
+
+func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
+	err := v.Status().Err
+	if errors.Is(err, volume.ErrRebooted) || errors.Is(err, volume.ErrDamaged) {
+		return api.Errorf(api.AlreadyExists, "volume %s is still listed: %v", v.Name(), err)
+	}
+	if !a.requests.isRepeat(v.Name(), req) {
+		return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", v.Name())
+	}
+	return nil
+}
+
+// checkMemory refuses a volume whose memory file cannot be shown as it was asked for.
+func checkMemory(v *volume.Volume, memory string) error {
+	if v.Mapped() == nil && memory != "" && memory != defaultMemory {
+		return api.Errorf(api.InvalidArgument, "there is no file %q to map as memory", memory)
+	}
+	if v.Mapped() != nil && v.File(memory+volumefs.DiffSuffix) != nil {
+		return api.Errorf(api.InvalidArgument, `the file %s%s would be hidden by the writable view of %s; open it with --memory ""`,
+			memory, volumefs.DiffSuffix, memory)
+	}
+	return nil
+}
+
+func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	unlock, err := a.lockName(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	v := a.manager.Volume(req.Name)
+	if v == nil || req.Id != 0 && req.Id != v.ID() {
+		return &api.CloseVolumeResponse{}, nil
+	}
+	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
+}
+
+func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
+	defer cancel()
+	a.fs.Remove(v)
+	err := v.Close(ctx)
+	if err == nil {
+		a.requests.forget(v.Name())
+	}
+	return err
+}
+
+func (a *agent) ListVolumes(ctx context.Context, _ *api.ListVolumesRequest) (*api.ListVolumesResponse, error) {
+	err := a.awaitReady(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.ListVolumesResponse{}
+	for _, v := range a.manager.Volumes() {
+		resp.Volumes = append(resp.Volumes, a.describe(v))
+	}
+	return resp, nil
+}
+
+// path returns a volume's directory in the mount.
+func (a *agent) path(v *volume.Volume) string { return filepath.Join(a.Mount, v.Name()) }
+
+func (a *agent) describe(v *volume.Volume) *api.Volume {
+	status := v.Status()
+	described := &api.Volume{
+		Name:         v.Name(),
+		Id:           v.ID(),
+		Path:         a.path(v),
+		Snapshot:     status.Snapshot,
+		Files:        map[string]int64{},
+		Depth:        int32(status.Depth),
+		DirtyBytes:   status.DirtyBytes,
+		StoredBytes:  status.StoredBytes,
+		VisibleBytes: status.VisibleBytes,
+	}
+	for _, file := range v.Files() {
+		if !volumefs.IsHidden(file.Name()) {
+			described.Files[file.Name()] = file.Size()
+		}
+	}
+	if image := v.Mapped(); image != nil {
+		described.Memory = image.Name()
+	}
+	if a.life.Ended() != nil {
+		status.Err = volume.ErrFenced
+	}
+	if status.Err != nil {
+		described.Error = strings.ToValidUTF8(status.Err.Error(), "?")
+	}
+	return described
+}
