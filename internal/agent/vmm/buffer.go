@@ -1,0 +1,138 @@
+package vmm
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A buffer holds captured pages, one after another, in a file with no name. It
+// is page cache that the kernel can write out, and none of the agent's own memory.
+type buffer struct {
+	file    *os.File
+	window  []byte // the file, mapped until the pages are in it
+	extents []layer.Extent
+	starts  []int64 // where each extent begins in the file
+}
+
+// newBuffer returns a buffer for up to capacity bytes. The first prepared bytes
+// get their pages now, so that the VM does not wait for that.
+func newBuffer(dir string, capacity, prepared int64) (*buffer, error) {
+	file, err := os.CreateTemp(dir, "pages-")
+	if err != nil {
+		return nil, err
+	}
+	b := &buffer{file: file}
+	err = b.prepare(capacity, min(capacity, prepared))
+	if err != nil {
+		b.close()
+		return nil, fmt.Errorf("making room for the VM's dirty pages in %s: %w", dir, err)
+	}
+	return b, nil
+}
+
+func (b *buffer) prepare(capacity, prepared int64) error {
+	err := os.Remove(b.file.Name())
+	if err != nil {
+		return err
+	}
+	err = b.file.Truncate(capacity)
+	if err != nil {
+		return err
+	}
+	// Writing finds a full disk while the VM still runs.
+	zeros := make([]byte, 1<<20)
+	for offset := int64(0); offset < prepared; offset += int64(len(zeros)) {
+		_, err = b.file.WriteAt(zeros, offset)
+		if err != nil {
+			return err
+		}
+	}
+	b.window, err = unix.Mmap(int(b.file.Fd()), 0, int(capacity), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	// Without this, as before Linux 5.14, the copy takes the page faults.
+	_ = unix.Madvise(b.window[:prepared], unix.MADV_POPULATE_WRITE)
+	return nil
+}
+
+// fill copies extents of a mapping into the buffer, on several cores.
+func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
+	const (
+		batchBytes = 1 << 20
+		batchRuns  = 1024 // the most that one system call takes
+	)
+	var copies errgroup.Group
+	copies.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	var runs []unix.RemoteIovec
+	var batchStart, end int64
+	send := func() {
+		from := runs
+		to := b.window[batchStart:end]
+		copies.Go(func() error { return readProcess(m.pid, to, from) })
+		runs = nil
+		batchStart = end
+	}
+
+	b.extents = extents
+	for _, extent := range extents {
+		b.starts = append(b.starts, end)
+		for done := int64(0); done < extent.Length; {
+			length := min(extent.Length-done, batchStart+batchBytes-end)
+			runs = append(runs, unix.RemoteIovec{Base: uintptr(m.start + extent.Offset + done), Len: int(length)})
+			done += length
+			end += length
+			if end-batchStart == batchBytes || len(runs) == batchRuns {
+				send()
+			}
+		}
+	}
+	if len(runs) > 0 {
+		send()
+	}
+	return copies.Wait()
+}
+
+// readProcess fills a slice from ranges of another process's memory.
+func readProcess(pid int, to []byte, from []unix.RemoteIovec) error {
+	local := unix.Iovec{Base: &to[0]}
+	local.SetLen(len(to))
+	n, err := unix.ProcessVMReadv(pid, []unix.Iovec{local}, from, 0)
+	if err == nil && n < len(to) {
+		err = unix.EFAULT
+	}
+	if err != nil {
+		return fmt.Errorf("copying the memory of process %d: %w", pid, err)
+	}
+	return nil
+}
+
+// ReadAt reads at an offset of the memory file. The range must lie within one captured extent.
+func (b *buffer) ReadAt(p []byte, offset int64) (int, error) {
+	i := sort.Search(len(b.extents), func(i int) bool { return b.extents[i].Offset > offset }) - 1
+	if i < 0 || offset+int64(len(p)) > b.extents[i].Offset+b.extents[i].Length {
+		return 0, fmt.Errorf("%d bytes at %d were not captured: %w", len(p), offset, io.ErrUnexpectedEOF)
+	}
+	return b.file.ReadAt(p, b.starts[i]+offset-b.extents[i].Offset)
+}
+
+// unmap takes the pages out of this process's address space. ReadAt still works.
+func (b *buffer) unmap() {
+	if b.window != nil {
+		_ = unix.Munmap(b.window) // it fails only for a range that is not ours
+		b.window = nil
+	}
+}
+
+func (b *buffer) close() {
+	b.unmap()
+	_ = b.file.Close()
+}

@@ -1,0 +1,54 @@
+package vmm
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/tidemark/tidemark/volume"
+)
+
+// capturedFile lists the pages in which a volume's memory may differ from the
+// file that its VM maps. When such a page is no longer dirty, as after
+// MADV_DONTNEED, the VM sees the mapped file's bytes again, and that is a change.
+//
+// The list is a file of the volume, so that it survives all that the captured
+// pages survive. It has the head of the mapped chain, a newline, a pageSet, and
+// a checksum of those. A fork inherits it, but maps another head.
+const capturedFile = ".tidemark.captured"
+
+func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
+	image := v.Mapped()
+	set := newPageSet(image.Size())
+	file := v.File(capturedFile)
+	if file == nil {
+		return set, nil
+	}
+	data, err := readAll(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	body := data[:max(0, len(data)-crc32.Size)]
+	intact := bytes.Equal(data, withChecksum(body))
+	head, pages, _ := bytes.Cut(body, []byte("\n"))
+	switch {
+	case intact && string(head) != image.Head():
+		return set, nil
+	case intact && len(pages) == len(set):
+		return pages, nil
+	default:
+		// The agent was killed while it wrote the list. To take every page is slow, but right.
+		set.add(0, image.Size())
+		return set, nil
+	}
+}
+
+func writeCaptured(checkpoint *volume.Checkpoint, image *volume.Image, set pageSet) error {
+	body := append([]byte(image.Head()+"\n"), set...)
+	return checkpoint.SetFile(capturedFile, withChecksum(body))
+}
+
+func withChecksum(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(bytes.Clone(body), crc32.ChecksumIEEE(body))
+}

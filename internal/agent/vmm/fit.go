@@ -1,0 +1,149 @@
+package vmm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/cpuid/v2"
+
+	"github.com/tidemark/tidemark/volume"
+)
+
+// DescriptionFile is the file of a snapshot that says what its VM ran on.
+const DescriptionFile = ".tidemark.vmm"
+
+// QEMU is the name of that VMM in a Description.
+const QEMU = "qemu"
+
+// ErrMisfit is wrapped by the errors of Check.
+var ErrMisfit = errors.New("the snapshot's VM cannot be resumed here")
+
+// A Description says what a VM ran on.
+type Description struct {
+	VMM     string `json:"vmm"` // such as "qemu" or "firecracker"
+	Version string `json:"version"`
+	// Emulated says that the VMM emulated the guest's processor, so that the host's does not matter.
+	Emulated bool `json:"emulated,omitempty"`
+	CPU      CPU  `json:"cpu"`
+}
+
+// A CPU is a host's processor, as the processor itself tells it, whatever the kernel's version.
+type CPU struct {
+	Architecture string   `json:"architecture"`
+	Vendor       string   `json:"vendor"`
+	Model        string   `json:"model"`
+	Features     []string `json:"features"`
+}
+
+// Describe returns the description of a VMM on this host. The VMM is given as
+// NAME/VERSION, such as "firecracker/1.15.0", or as "" if it is not known.
+func Describe(vmm string) (Description, error) {
+	name, version, _ := strings.Cut(vmm, "/")
+	version = strings.TrimPrefix(version, "v")
+	if vmm != "" && (name == "" || release(version) == "") {
+		return Description{}, fmt.Errorf("%q is no VMM: give its name and version, such as firecracker/1.15.0", vmm)
+	}
+	cpu := CPU{
+		Architecture: runtime.GOARCH,
+		Vendor:       cpuid.CPU.VendorString,
+		Model:        cpuid.CPU.BrandName,
+		Features:     cpuid.CPU.FeatureSet(),
+	}
+	return Description{VMM: strings.ToLower(name), Version: version, CPU: cpu}, nil
+}
+
+// DescribeQEMU asks a QEMU program for its version.
+func DescribeQEMU(ctx context.Context, program string) (Description, error) {
+	output, err := exec.CommandContext(ctx, program, "-version").Output()
+	if err != nil {
+		return Description{}, fmt.Errorf("%s -version: %w", program, err)
+	}
+	match := regexp.MustCompile(`QEMU emulator version ([0-9.]+)`).FindSubmatch(output)
+	if match == nil {
+		return Description{}, fmt.Errorf("%s does not say that it is QEMU", program)
+	}
+	return Describe(QEMU + "/" + string(match[1]))
+}
+
+// release returns the first two numbers of a version, or "" if it has none.
+func release(version string) string {
+	return regexp.MustCompile(`^[0-9]+\.[0-9]+`).FindString(version)
+}
+
+// Check returns an error with every reason why a VM that was saved on one host
+// may fail on another. It leaves the VMM out if here names none.
+func Check(saved, here Description) error {
+	var reasons []string
+	if here.VMM != "" && (saved.VMM != here.VMM || release(saved.Version) != release(here.Version)) {
+		reasons = append(reasons, fmt.Sprintf("it was saved by %s %s, and this is %s %s", saved.VMM, saved.Version, here.VMM, here.Version))
+	}
+	if !saved.Emulated {
+		reasons = append(reasons, cpuMisfits(saved.CPU, here.CPU)...)
+	}
+	if len(reasons) > 0 {
+		return fmt.Errorf("%w: %s", ErrMisfit, strings.Join(reasons, "; "))
+	}
+	return nil
+}
+
+func cpuMisfits(saved, here CPU) []string {
+	if saved.Architecture != here.Architecture || saved.Vendor != here.Vendor {
+		return []string{fmt.Sprintf("it ran on %s %s, and this host has %s %s", saved.Vendor, saved.Architecture, here.Vendor, here.Architecture)}
+	}
+	var missing []string
+	for _, feature := range saved.Features {
+		if !slices.Contains(here.Features, feature) {
+			missing = append(missing, feature)
+		}
+	}
+	if len(missing) > 0 {
+		return []string{fmt.Sprintf("it ran on %q, and this host's %q lacks %s", saved.Model, here.Model, strings.Join(missing, ", "))}
+	}
+	return nil
+}
+
+// Record puts the description into a checkpoint.
+func (d Description) Record(checkpoint *volume.Checkpoint) error {
+	text, err := json.Marshal(d)
+	if err != nil {
+		return err
+	}
+	return checkpoint.SetFile(DescriptionFile, text)
+}
+
+// Recorded returns the description in a volume's last checkpoint or snapshot, or nil if that has none.
+func Recorded(ctx context.Context, v *volume.Volume) (*Description, error) {
+	file := v.File(DescriptionFile)
+	if file == nil {
+		return nil, nil
+	}
+	text, err := readAll(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	var d Description
+	err = json.Unmarshal(text, &d)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", DescriptionFile, err)
+	}
+	return &d, nil
+}
+
+// readAll reads one of our own files. A snapshot can come from anyone, so its size is limited.
+func readAll(ctx context.Context, file *volume.File) ([]byte, error) {
+	const limit = 64 << 20
+	data := make([]byte, min(file.Size(), limit))
+	n, err := file.ReadAt(ctx, data, 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:n], err
+}

@@ -1,0 +1,207 @@
+// Package vmm takes the memory and the device state of a running VM into a
+// checkpoint of its volume, and checks that a snapshot fits where it is resumed.
+// docs/qemu.md describes it for users, and journal/qemu-checkpoints.md says why it works this way.
+package vmm
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// A mapping is a memory file in the address space of another process.
+type mapping struct {
+	pid     int
+	start   int64 // the address of the file's first byte
+	size    int64
+	pagemap *os.File
+	// withoutScan is set where the kernel lacks PAGEMAP_SCAN, which came with Linux 6.7.
+	withoutScan bool
+}
+
+// A fileID tells files apart, whatever paths they have in the VMM's mount namespace.
+type fileID struct{ device, inode uint64 }
+
+// identify does not ask a FUSE server, which may be this process.
+func identify(path string) (fileID, int64, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_SIZE, &stat)
+	if err != nil {
+		return fileID{}, 0, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return fileID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, int64(stat.Size), nil
+}
+
+// findMapping requires that the process maps the whole file, privately and in
+// one piece. The kernel may have split that piece into several areas.
+func findMapping(pid int, memoryFile string) (*mapping, error) {
+	id, size, err := identify(memoryFile)
+	if err != nil {
+		return nil, err
+	}
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil, err
+	}
+	areas, err := process.ProcMaps()
+	if err != nil {
+		return nil, err
+	}
+	m := &mapping{pid: pid}
+	for _, area := range areas {
+		if (fileID{area.Dev, area.Inode}) != id {
+			continue
+		}
+		if area.Perms.Shared {
+			return nil, fmt.Errorf("process %d maps %s as shared memory; QEMU needs share=off", pid, memoryFile)
+		}
+		if m.size == 0 {
+			m.start = int64(area.StartAddr)
+		}
+		if area.Offset != m.size || int64(area.StartAddr) != m.start+m.size {
+			return nil, fmt.Errorf("process %d does not map %s in one piece", pid, memoryFile)
+		}
+		m.size += int64(area.EndAddr - area.StartAddr)
+	}
+	if m.size != size || size == 0 {
+		return nil, fmt.Errorf("process %d maps %d of the %d bytes of %s; does it run on this volume?", pid, m.size, size, memoryFile)
+	}
+	m.pagemap, err = os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
+	if err != nil {
+		return nil, fmt.Errorf("the agent needs the right to trace the VMM: %w", err)
+	}
+	return m, nil
+}
+
+func (m *mapping) close() { _ = m.pagemap.Close() }
+
+// The categories of PAGEMAP_SCAN, from linux/fs.h.
+const (
+	pageIsFile    = 1 << 2
+	pageIsPresent = 1 << 3
+	pageIsSwapped = 1 << 4
+)
+
+// A pageFilter selects the pages that are in one of some categories and in none of others.
+type pageFilter struct{ anyOf, noneOf uint64 }
+
+var (
+	// A write to a private mapping replaces the file's page with an anonymous one, which may then be swapped out.
+	written = pageFilter{anyOf: pageIsPresent | pageIsSwapped, noneOf: pageIsFile}
+	touched = pageFilter{anyOf: pageIsPresent | pageIsSwapped}
+)
+
+// TouchedPages returns the numbers of the 4 KiB pages of a memory file that are in a VMM's page tables, in order.
+func TouchedPages(pid int, memoryFile string) ([]uint32, error) {
+	m, err := findMapping(pid, memoryFile)
+	if err != nil {
+		return nil, err
+	}
+	defer m.close()
+	set, err := m.pages(touched)
+	if err != nil {
+		return nil, err
+	}
+	var pages []uint32
+	for page := range set.all() {
+		pages = append(pages, uint32(page))
+	}
+	return pages, nil
+}
+
+func (m *mapping) pages(filter pageFilter) (pageSet, error) {
+	if !m.withoutScan {
+		set, err := m.scan(filter)
+		if !errors.Is(err, unix.ENOTTY) {
+			return set, err
+		}
+		m.withoutScan = true
+	}
+	return m.readPagemap(filter)
+}
+
+// scan asks the kernel for the runs of pages that pass the filter.
+func (m *mapping) scan(filter pageFilter) (pageSet, error) {
+	const pagemapScan = 0xc0606610
+	type region struct{ start, end, categories uint64 }
+	// The kernel's own buffer has 512 regions. When it must refill that within one
+	// call, some versions leave walk_end behind, and report regions twice.
+	regions := make([]region, 512)
+	var pinner runtime.Pinner
+	pinner.Pin(&regions[0])
+	defer pinner.Unpin()
+
+	var request struct {
+		size, flags, start, end, walkEnd, regions, regionCount, maxPages uint64
+		inverted, required, anyOf, returned                              uint64
+	}
+	request.size = uint64(unsafe.Sizeof(request))
+	request.start = uint64(m.start)
+	request.end = uint64(m.start + m.size)
+	request.regions = uint64(uintptr(unsafe.Pointer(&regions[0])))
+	request.regionCount = uint64(len(regions))
+	request.inverted = filter.noneOf
+	request.required = filter.noneOf
+	request.anyOf = filter.anyOf
+
+	set := newPageSet(m.size)
+	for request.start < request.end {
+		count, _, errno := unix.Syscall(unix.SYS_IOCTL, m.pagemap.Fd(), pagemapScan, uintptr(unsafe.Pointer(&request)))
+		if errno == unix.EINTR {
+			continue
+		}
+		if errno != 0 {
+			return nil, os.NewSyscallError("PAGEMAP_SCAN", errno)
+		}
+		for _, r := range regions[:count] {
+			set.add(int64(r.start)-m.start, int64(r.end-r.start))
+		}
+		// A scan whose buffer is full stops with no error, and only walk_end tells.
+		request.start = request.walkEnd
+	}
+	return set, nil
+}
+
+// readPagemap reads the entry of every page, which is slower than scan.
+func (m *mapping) readPagemap(filter pageFilter) (pageSet, error) {
+	const entrySize = 8
+	hostPage := int64(os.Getpagesize())
+	set := newPageSet(m.size)
+	buffer := make([]byte, 16384*entrySize)
+	for offset := int64(0); offset < m.size; {
+		entries := buffer[:min(int64(len(buffer)), (m.size-offset)/hostPage*entrySize)]
+		_, err := m.pagemap.ReadAt(entries, (m.start+offset)/hostPage*entrySize)
+		if err != nil {
+			return nil, fmt.Errorf("reading the page tables of process %d: %w", m.pid, err)
+		}
+		for i := 0; i < len(entries); i += entrySize {
+			categories := categoriesOf(binary.NativeEndian.Uint64(entries[i:]))
+			if categories&filter.anyOf != 0 && categories&filter.noneOf == 0 {
+				set.add(offset, hostPage)
+			}
+			offset += hostPage
+		}
+	}
+	return set, nil
+}
+
+// categoriesOf translates an entry of /proc/PID/pagemap.
+func categoriesOf(entry uint64) uint64 {
+	var categories uint64
+	if entry&(1<<63) != 0 {
+		categories |= pageIsPresent
+	}
+	if entry&(1<<62) != 0 {
+		categories |= pageIsSwapped
+	}
+	if entry&(1<<61) != 0 {
+		categories |= pageIsFile
+	}
+	return categories
+}

@@ -1,0 +1,77 @@
+package vmm
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+// pageSize is the unit in which memory is tracked. A larger page of the host counts as several.
+const pageSize = 4096
+
+// A pageSet has one bit for each page of a memory file.
+type pageSet []byte
+
+func newPageSet(fileSize int64) pageSet {
+	return make(pageSet, (fileSize/pageSize+7)/8)
+}
+
+// add adds the pages in a range of bytes.
+func (s pageSet) add(offset, length int64) {
+	for page := offset / pageSize; page < (offset+length)/pageSize; page++ {
+		s[page/8] |= 1 << (page % 8)
+	}
+}
+
+func (s pageSet) union(other pageSet) pageSet {
+	result := make(pageSet, len(s))
+	for i := range s {
+		result[i] = s[i] | other[i]
+	}
+	return result
+}
+
+func (s pageSet) without(other pageSet) pageSet {
+	result := make(pageSet, len(s))
+	for i := range s {
+		result[i] = s[i] &^ other[i]
+	}
+	return result
+}
+
+// bytes returns the total size of the pages.
+func (s pageSet) bytes() int64 {
+	var count int64
+	for _, b := range s {
+		count += int64(bits.OnesCount8(b))
+	}
+	return count * pageSize
+}
+
+// all yields the numbers of the pages, in order.
+func (s pageSet) all() iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for i, b := range s {
+			for ; b != 0; b &= b - 1 {
+				if !yield(int64(i*8 + bits.TrailingZeros8(b))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// extents returns the runs of pages, in order.
+func (s pageSet) extents() []layer.Extent {
+	var extents []layer.Extent
+	for page := range s.all() {
+		last := len(extents) - 1
+		if last >= 0 && extents[last].Offset+extents[last].Length == page*pageSize {
+			extents[last].Length += pageSize
+		} else {
+			extents = append(extents, layer.Extent{Offset: page * pageSize, Length: pageSize})
+		}
+	}
+	return extents
+}

@@ -1,0 +1,132 @@
+package vmm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+)
+
+// A pauseNote is a file that exists while we have a VM stopped. If the agent is
+// killed then, its next life finds the note and lets the VM go on. The note
+// needs no sync, because the VM does not outlive the kernel.
+type pauseNote struct {
+	QMP string
+	// A process is known by both, because IDs are used again.
+	PID       int
+	StartTime uint64
+}
+
+const pauseNotePattern = "paused-*"
+
+func startTime(pid int) (uint64, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.Starttime, err
+}
+
+func writePauseNote(dir, socket string, pid int) (path string, err error) {
+	note := pauseNote{QMP: socket, PID: pid}
+	note.StartTime, err = startTime(pid)
+	if err != nil {
+		return "", err
+	}
+	text, err := json.Marshal(note)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(dir, fmt.Sprintf("paused-%d-%d", pid, note.StartTime))
+	return path, os.WriteFile(path, text, 0o600)
+}
+
+// whileStopped stops the VM, calls capture, and lets the VM go on whatever has
+// failed. A VM that somebody else has paused stays paused. It returns for how long the VM stood still.
+func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() error) (pause time.Duration, err error) {
+	status, err := monitor.Status()
+	if err != nil {
+		return 0, err
+	}
+	if status == "paused" {
+		return 0, capture()
+	}
+	if status != "running" {
+		return 0, fmt.Errorf("the VM is neither running nor paused: QEMU says %q", status)
+	}
+	note, err := writePauseNote(o.WorkDir, o.QMP, pid)
+	if err != nil {
+		return 0, err
+	}
+
+	start := time.Now()
+	defer func() {
+		resumeErr := monitor.Run("cont", nil, nil)
+		pause = time.Since(start)
+		if resumeErr == nil {
+			resumeErr = os.Remove(note)
+		}
+		err = errors.Join(err, resumeErr)
+	}()
+	// QEMU finishes the guest's writes to its disks before it answers.
+	err = monitor.Run("stop", nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	return 0, capture()
+}
+
+// An Interruption is a VM that an earlier life of the agent may have left stopped.
+type Interruption struct{ path string }
+
+// Interruptions lists them. Call it before the first capture that uses the directory.
+func Interruptions(workDir string) ([]Interruption, error) {
+	paths, err := filepath.Glob(filepath.Join(workDir, pauseNotePattern))
+	var found []Interruption
+	for _, path := range paths {
+		found = append(found, Interruption{path})
+	}
+	return found, err
+}
+
+// Resume lets the VM go on, if it still exists. QEMU may be waiting for its
+// disk, so the volumes must be served meanwhile.
+func (i Interruption) Resume(ctx context.Context) error {
+	text, err := os.ReadFile(i.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var note pauseNote
+	err = json.Unmarshal(text, &note)
+	if err != nil {
+		// The agent died while it wrote the note, and so before it stopped the VM.
+		return os.Remove(i.path)
+	}
+	started, err := startTime(note.PID)
+	if err != nil || started != note.StartTime {
+		return os.Remove(i.path)
+	}
+	monitor, err := qmp.Dial(ctx, note.QMP)
+	if err != nil {
+		return err
+	}
+	defer monitor.Close()
+	defer context.AfterFunc(ctx, monitor.Close)()
+	err = monitor.Run("cont", nil, nil)
+	if err != nil {
+		return err
+	}
+	return os.Remove(i.path)
+}

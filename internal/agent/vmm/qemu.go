@@ -1,0 +1,245 @@
+package vmm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// QEMUOptions say where a volume's QEMU is.
+type QEMUOptions struct {
+	QMP     string // the socket of a monitor that nobody else keeps open
+	Dir     string // the volume's directory in the mount
+	Memory  string // the name of its memory file
+	WorkDir string // a local directory for captured pages, which must outlive the agent's process
+}
+
+// Stats describe one capture.
+type Stats struct {
+	PID        int
+	Pause      time.Duration // from before "stop" until the answer to "cont"
+	DirtyBytes int64         // all that the VM has written to its memory since it was started
+}
+
+// monitorTimeout bounds the wait for a monitor that another program is using.
+const monitorTimeout = 30 * time.Second
+
+// CaptureQEMU stops a VM, takes its devices, its dirty pages and its disks at
+// that one moment, and lets it go on. The caller must publish or discard the
+// checkpoint, and must not run two captures of one volume at once.
+func CaptureQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions) (*volume.Checkpoint, Stats, error) {
+	if v.Mapped() == nil {
+		return nil, Stats{}, fmt.Errorf("volume %s has no memory file", v.Name())
+	}
+	before, err := readCaptured(ctx, v)
+	if err != nil {
+		return nil, Stats{}, err
+	}
+	c := &capture{volume: v, options: o}
+	defer c.close()
+	err = c.prepare(ctx)
+	if err != nil {
+		return nil, Stats{}, err
+	}
+	pause, err := whileStopped(c.monitor, c.mapping.pid, o, c.take)
+	c.pages.unmap()
+	if err == nil {
+		err = c.addToCheckpoint(ctx, before)
+	}
+	if err != nil {
+		if c.checkpoint != nil {
+			c.checkpoint.Discard()
+		}
+		return nil, Stats{}, err
+	}
+	return c.checkpoint, Stats{PID: c.mapping.pid, Pause: pause, DirtyBytes: c.dirty.bytes()}, nil
+}
+
+// A capture is the state of one call of CaptureQEMU.
+type capture struct {
+	volume  *volume.Volume
+	options QEMUOptions
+
+	// These are set while the VM still runs.
+	monitor     *qmp.Monitor
+	description Description
+	mapping     *mapping
+	devices     *devices
+	pages       *buffer
+
+	// These are set while it is stopped.
+	dirty      pageSet
+	checkpoint *volume.Checkpoint
+}
+
+// prepare does all that needs no pause, and finds most reasons to fail.
+func (c *capture) prepare(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
+	defer cancel()
+	c.monitor, err = qmp.Dial(ctx, c.options.QMP)
+	if err != nil {
+		return fmt.Errorf("connecting to QEMU: %w", err)
+	}
+	pid, err := c.monitor.PID()
+	if err != nil {
+		return err
+	}
+	c.mapping, err = findMapping(pid, filepath.Join(c.options.Dir, c.options.Memory))
+	if err != nil {
+		return err
+	}
+	err = checkDisks(pid, c.options)
+	if err != nil {
+		return err
+	}
+	c.description, err = describeRunning(c.monitor)
+	if err != nil {
+		return err
+	}
+	devices, err := openDevices(c.monitor, pid, c.mapping.size)
+	if err != nil {
+		return err
+	}
+	c.devices = devices
+	estimate, err := c.mapping.pages(written)
+	if err != nil {
+		return err
+	}
+	const growth = 4 << 20 // what a busy guest may add before it stops
+	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth)
+	return err
+}
+
+// take runs while the VM is stopped, and waits for neither the store nor the catalog.
+func (c *capture) take() (err error) {
+	// Saving a device may write to the guest's memory, so that comes first.
+	err = c.devices.save()
+	if err != nil {
+		return err
+	}
+	c.dirty, err = c.mapping.pages(written)
+	if err != nil {
+		return err
+	}
+	err = c.pages.fill(c.mapping, c.dirty.extents())
+	if err != nil {
+		return err
+	}
+	// The guest writes to its disk within milliseconds of going on.
+	c.checkpoint, err = c.volume.Freeze()
+	return err
+}
+
+// addToCheckpoint adds every dirty page, even one that equals the mapped file
+// or was captured before. Only the volume knows what the new layer's parent has.
+func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
+	image := c.volume.Mapped()
+	// Whenever the agent dies, the list must cover the pages that were added.
+	err := writeCaptured(c.checkpoint, image, before.union(c.dirty))
+	if err != nil {
+		return err
+	}
+	err = c.checkpoint.Add(c.options.Memory, c.pages.extents, c.pages)
+	if err != nil {
+		return err
+	}
+	reverted := before.without(c.dirty)
+	err = c.checkpoint.Add(c.options.Memory, reverted.extents(), imageReader{ctx, image})
+	if err != nil {
+		return err
+	}
+	err = writeCaptured(c.checkpoint, image, c.dirty)
+	if err != nil {
+		return err
+	}
+	state, err := c.devices.stream()
+	if err != nil {
+		return err
+	}
+	err = c.checkpoint.SetFile(StateFile, state)
+	if err != nil {
+		return err
+	}
+	return c.description.Record(c.checkpoint)
+}
+
+func (c *capture) close() {
+	if c.pages != nil {
+		c.pages.close()
+	}
+	if c.devices != nil {
+		c.devices.close()
+	}
+	if c.mapping != nil {
+		c.mapping.close()
+	}
+	if c.monitor != nil {
+		c.monitor.Close()
+	}
+}
+
+type imageReader struct {
+	ctx   context.Context
+	image *volume.Image
+}
+
+func (r imageReader) ReadAt(p []byte, offset int64) (int, error) {
+	return r.image.ReadAt(r.ctx, p, offset)
+}
+
+func describeRunning(monitor *qmp.Monitor) (Description, error) {
+	var version struct {
+		QEMU struct{ Major, Minor, Micro int }
+	}
+	var kvm struct{ Enabled bool }
+	err := errors.Join(monitor.Run("query-version", nil, &version), monitor.Run("query-kvm", nil, &kvm))
+	if err != nil {
+		return Description{}, err
+	}
+	description, err := Describe(fmt.Sprintf("%s/%d.%d.%d", QEMU, version.QEMU.Major, version.QEMU.Minor, version.QEMU.Micro))
+	description.Emulated = !kvm.Enabled
+	return description, err
+}
+
+// checkDisks refuses a VM that runs on another volume. Forks map one memory
+// file, so the mapping does not tell, and one fork's memory with another's disk is corrupt.
+func checkDisks(pid int, o QEMUOptions) error {
+	memory, _, err := identify(filepath.Join(o.Dir, o.Memory))
+	if err != nil {
+		return err
+	}
+	own, err := identifyAll(o.Dir)
+	if err != nil {
+		return err
+	}
+	open, err := identifyAll(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return err
+	}
+	open = slices.DeleteFunc(open, func(id fileID) bool { return id.device != memory.device || id == memory })
+	usesOwn := slices.ContainsFunc(open, func(id fileID) bool { return slices.Contains(own, id) })
+	if len(open) > 0 && !usesOwn {
+		return fmt.Errorf("the QEMU at %s has the disks of another volume, and none in %s", o.QMP, o.Dir)
+	}
+	return nil
+}
+
+// identifyAll leaves out the entries of a directory that go away meanwhile.
+func identifyAll(dir string) ([]fileID, error) {
+	entries, err := os.ReadDir(dir)
+	var ids []fileID
+	for _, entry := range entries {
+		id, _, err := identify(filepath.Join(dir, entry.Name()))
+		if err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
