@@ -177,6 +177,7 @@ The seeds below are those of the drafts that found the bugs. Each bug is now [pl
 | 45, copies | `JudgeRecords` | After taking over a missing record, shard 0 served nobody until it had written. The write waits for every shard, and a blank shard waits to join shard 0. An accepted absence now counts as checked, like an accepted foreign record (`takeoverLeavesUnchecked`). |
 | none; by reading the last | `JudgeRecords` | The same deadlock in a healthy cluster with two buckets, after a power cut between the two writes of shard 0's first record. An unfounded shard 0 now waits for no other (`founderWaitsForOthers`). |
 | 68, copies | `AcceptLoss` | An operator was shown one history's findings, and the acceptance reached another, whose serials were lower. It deleted objects that nobody had been shown. The serial must now be from the shard's present block, so a change of leader in between means running the command again (`acceptsAnotherHistorys`). |
+| 38670, forced | `AcceptLoss` | A forced start brought back the mark of a link whose parent had since become whole. An acceptance before the first round dropped an intact snapshot. The command waits for settling, but the call did not. Findings can now be accepted only if they were shown by a settled shard (`acceptsUnsettled`). It was the one failure in 25,000 schedules. |
 
 Two weak spots were found by reading, and are not fixed:
 

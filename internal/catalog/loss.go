@@ -215,9 +215,10 @@ func (tx *Tx) dismissAlarms() {
 }
 
 // FoundBefore returns the serial with which an operator can accept the findings so far.
-// It is 0 while another history may be using the same serials.
+// It is 0 while another history may be using the same serials. It is also 0 until the
+// shard is settled, since old disks may have marked links whose parents are whole again.
 func (s *State) FoundBefore() uint64 {
-	if s.Serving() != nil {
+	if s.Serving() != nil || s.Recovery.Unsettled() {
 		return 0
 	}
 	return s.NextSerial()

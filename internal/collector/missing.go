@@ -179,7 +179,7 @@ func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) 
 			return nil, catalog.ErrSettling
 		}
 		if !tx.State.Showed(req.FoundBefore) {
-			return nil, api.Errorf(api.InvalidArgument, "the shard has restarted since it showed its findings; run the command again")
+			return nil, api.Errorf(api.InvalidArgument, "the shard was not settled when it showed its findings, or has restarted since; run the command again")
 		}
 		return &api.AcceptLossResponse{Next: tx.AcceptLoss(req.FoundBefore, req.From, c.Sizes.Batch)}, nil
 	})

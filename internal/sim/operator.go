@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -94,7 +95,10 @@ func (w *world) acceptLoss(shard ids.Shard) {
 		status, err := n.collector.Status(context.Background())
 		if err == nil {
 			shown = status.Losses
-			w.operator.read(shard, n.replica.seen)
+			// An unsettled shard's findings may be an old disk's, so they excuse nothing.
+			if !strings.Contains(status.Paused, "not settled") {
+				w.operator.read(shard, n.replica.seen)
+			}
 		}
 		return err
 	}})
