@@ -83,6 +83,11 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 
 	flags.Float64Var(&w.PinShare, "pin-share", w.PinShare, "the share of references that are pins")
 	flags.IntVar(&w.Holders, "holders", w.Holders, "how many holders")
+	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker)")
+	flags.Float64Var(&w.HotShare, "hot-share", 0, "the share of pins that go to one snapshot")
+	flags.BoolVar(&w.HotByName, "hot-by-name", false, "pin that snapshot by its name")
+	flags.Float64Var(&w.ReadShare, "read-share", w.ReadShare, "the share of holds that read their whole chain")
+	flags.BoolVar(&f.KeepHolders, "keep-holders", false, "end without fencing the holders, so that their holds stay")
 	flags.IntVar(&w.Holds, "holds", w.Holds, "how many holds last for the whole run")
 	flags.DurationVar(&w.TokenWindow, "token-window", w.TokenWindow, "the token window to set, or that the given cluster has")
 	flags.BoolVar(&w.Collector, "collector", w.Collector, "with --collector=false it is paused, and a cluster of our own does not mark")

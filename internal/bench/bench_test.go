@@ -59,6 +59,9 @@ func mustRun(t *testing.T, o Options) *Record {
 func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	o := small(t)
 	o.Local.Stores, o.Local.Shards, o.Scenario = 2, 2, Deep(1)
+	o.Workload.Clients = o.Workload.Holders
+	o.Workload.HotShare = 0.2
+	o.Workload.HotByName = true
 	r := mustRun(t, o).Result
 	if r.Violations > 0 || r.NeverReclaimed > 0 || r.Scenario == nil {
 		t.Errorf("got %+v", r)

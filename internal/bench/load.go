@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/bench/forest"
@@ -28,7 +26,7 @@ const (
 	manifestNamespace = "bench-manifest"
 
 	callsAtOnce     = 128
-	treesAtOnce     = 48
+	treesAtOnce     = 128
 	batchesPerShard = 3
 )
 
@@ -80,23 +78,26 @@ func (t *target) load(ctx context.Context, f *forest.Forest) error {
 	}
 	f.Root = root[0]
 
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		err := worker.Each(ctx, len(f.Real), treesAtOnce, func(ctx context.Context, i int) error { return t.loadTree(ctx, f, i) })
-		if err != nil {
-			return fmt.Errorf("loading the working set: %w", err)
-		}
-		t.say("the working set is in after %.0f s", time.Since(began).Seconds())
-		return nil
-	})
-	group.Go(func() error {
-		if err := t.loadFiller(ctx, f); err != nil {
-			return fmt.Errorf("loading filler, which needs testing.filler on the nodes: %w", err)
-		}
-		t.say("the filler is in after %.0f s", time.Since(began).Seconds())
-		return nil
-	})
-	return group.Wait()
+	// The working set goes first. It takes many small calls, each of which
+	// would wait behind the filler's large ones.
+	err = worker.Each(ctx, len(f.Real), treesAtOnce, func(ctx context.Context, i int) error { return t.loadTree(ctx, f, i) })
+	if err != nil {
+		return fmt.Errorf("loading the working set: %w", err)
+	}
+	t.say("the working set is in after %.0f s", time.Since(began).Seconds())
+	if err := t.loadFiller(ctx, f); err != nil {
+		return fmt.Errorf("loading filler, which needs testing.filler on the nodes: %w", err)
+	}
+	t.say("the filler is in after %.0f s", time.Since(began).Seconds())
+	return nil
+}
+
+// nameHottest gives the most popular template the name by which workers pin it.
+func (t *target) nameHottest(ctx context.Context, f *forest.Forest) error {
+	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	defer cancel()
+	_, err := t.client.SetName(ctx, worker.HotName, f.ID(f.Template(0)).String())
+	return err
 }
 
 func (t *target) loadFiller(ctx context.Context, f *forest.Forest) error {
@@ -169,7 +170,8 @@ func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int
 	if err := gob.NewEncoder(&data).Encode(f); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, adminPatience)
+	// The cluster may be busy with the filler for long, and without this the load is lost.
+	ctx, cancel := context.WithTimeout(ctx, 30*adminPatience)
 	defer cancel()
 	source, labels := client.Bytes(forest.RealKind, data.Bytes()), map[string]string{"layers": strconv.Itoa(layers)}
 	_, _, err := publish(ctx, t.host, "", []client.Source{source}, manifestNamespace, labels)

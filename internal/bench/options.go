@@ -38,6 +38,8 @@ type Options struct {
 	Warmup, Duration time.Duration
 	FindCapacity     bool
 	Scenario         Scenario
+	// KeepHolders ends a run without fencing its holders, which takes long on many shards.
+	KeepHolders bool
 
 	// With several load machines this one is Part of Parts, counting from 1, and
 	// all begin at StartAt.
@@ -58,6 +60,10 @@ func (o Options) validate() error {
 		return errors.New("layers, working-set, holders and holds: use positive numbers")
 	case !(o.Workload.PinShare >= 0.1 && o.Workload.PinShare <= 1):
 		return errors.New("pin-share: use 0.1 to 1")
+	case o.Workload.Clients < 0 || o.Workload.Clients > o.Workload.Holders:
+		return errors.New("clients: use at most as many as there are holders")
+	case !(o.Workload.HotShare >= 0 && o.Workload.HotShare <= 1 && o.Workload.ReadShare >= 0 && o.Workload.ReadShare <= 1):
+		return errors.New("hot-share and read-share: use 0 to 1")
 	case o.Part < 1 || o.Part > o.Parts:
 		return errors.New("part: use 1/n to n/n")
 	case o.Workers < 1 || o.Workers*o.Parts > frontierBlock:

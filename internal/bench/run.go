@@ -40,6 +40,11 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Workload.HotByName {
+		if err := t.nameHottest(ctx, f); err != nil {
+			return nil, err
+		}
+	}
 	var event event
 	if o.Scenario != nil {
 		if event, err = o.Scenario(ctx, t); err != nil {
@@ -56,7 +61,8 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	o.say("%d workers take %d holds for %d holders", o.Workers, o.Workload.Holds, o.Workload.Holders)
 	r := &run{target: t}
 	r.fleet, err = startFleet(ctx, o, worker.Setup{
-		Nodes: t.nodes, Stores: t.stores, Forest: f, Workload: o.Workload, Frontier: frontier, Tidy: t.scratch == "",
+		Nodes: t.nodes, Stores: t.stores, Forest: f, Workload: o.Workload, Frontier: frontier,
+		Tidy: t.scratch == "", KeepHolders: o.KeepHolders,
 	})
 	if err != nil {
 		return nil, err

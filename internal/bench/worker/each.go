@@ -7,8 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// patience is how long one piece of untimed work may take.
-const patience = 2 * time.Minute
+// patience is how long one piece of untimed work may take. It is long, because
+// loading drives a cluster as hard as it will go.
+const patience = 15 * time.Minute
 
 // Each does n pieces of untimed work, some at once, and stops at the first error.
 func Each(ctx context.Context, n, atOnce int, do func(ctx context.Context, i int) error) error {

@@ -93,6 +93,7 @@ type choice int
 
 const (
 	popular choice = iota
+	hot
 	spread
 	lastPin // the caller must delete it
 )

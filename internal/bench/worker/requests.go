@@ -34,6 +34,10 @@ type pin struct {
 
 // restore is an arrival that pins a snapshot.
 func (w *worker) restore(ctx context.Context, intended time.Time) {
+	if chance(w.Workload.HotShare) {
+		w.pin(ctx, intended, w.snapshots.templates[0], hot)
+		return
+	}
 	s, why := w.snapshots.pick()
 	if why == lastPin && chance(racingShare) {
 		go w.delete(s)
@@ -46,7 +50,11 @@ func (w *worker) restore(ctx context.Context, intended time.Time) {
 func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why choice) {
 	host := w.hosts[rand.IntN(len(w.hosts))]
 	w.log.count(intended, score.Requests)
-	hold, err := host.Pin(ctx, s.id)
+	target := s.id
+	if why == hot && w.Workload.HotByName {
+		target = HotName
+	}
+	hold, err := host.Pin(ctx, target)
 	if shard, ok := ids.ShardOf(s.id); ok {
 		w.log.pinned(intended, shard, time.Since(intended))
 	}
@@ -71,7 +79,7 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 	p := &pin{host: host, hold: hold, snapshot: s}
 	w.mu.Lock()
 	p.slot, w.running = len(w.running), append(w.running, p)
-	w.readsOwed += readShare
+	w.readsOwed += w.Workload.ReadShare
 	w.mu.Unlock()
 	w.sometimes("a pin", w.replayPin(p))
 	w.after(w.Workload.HoldFor.draw(), func() { w.shutDown(p) })
@@ -135,7 +143,7 @@ func (w *worker) release(id string, release func(context.Context) error, state *
 	if w.insist("release of "+id, release) {
 		state.store(acknowledged)
 		w.sometimes("a release", func(ctx context.Context) (wrong, err error) {
-			_, err = w.client.Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
+			_, err = w.anyClient().Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
 			return nil, err
 		})
 	}
@@ -159,7 +167,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	}
 	w.log.count(intended, score.Holds, score.Requests)
 	w.mu.Lock()
-	w.readsOwed += readShare
+	w.readsOwed += w.Workload.ReadShare
 	w.mu.Unlock()
 	var release sharedProgress
 	if s.layers, err = CheckDraft(draft); err != nil {
@@ -243,7 +251,7 @@ func (w *worker) delete(s *snapshot) {
 
 func (w *worker) sendDelete(id string) bool {
 	w.log.count(time.Now(), score.Deletes)
-	send := func(ctx context.Context) error { return w.client.DeleteSnapshot(ctx, id) }
+	send := func(ctx context.Context) error { return w.anyClient().DeleteSnapshot(ctx, id) }
 	done := w.insist("delete of "+id, send)
 	w.sometimes("a delete", func(ctx context.Context) (wrong, err error) { return nil, send(ctx) })
 	return done

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"runtime"
 	"sync"
@@ -34,8 +35,9 @@ type Setup struct {
 	Index, Count int
 	// Frontier is where in the forest's order the earlier runs' deletions end.
 	Frontier int
-	// Tidy has it leave the cluster fit for another run.
-	Tidy bool
+	// Tidy has it leave the cluster fit for another run. With KeepHolders it
+	// fences no holder, and their holds stay.
+	Tidy, KeepHolders bool
 }
 
 // A Pace says how to go on, from now or from Epoch, whichever is later.
@@ -69,7 +71,7 @@ var errShed = errors.New("too many are in flight")
 type worker struct {
 	Setup
 	ctx       context.Context // ends with the run
-	client    *client.Client
+	clients   []*client.Client
 	buckets   []store.Bucket
 	hosts     []*client.Host
 	snapshots *population
@@ -137,8 +139,23 @@ func (w *worker) connect() (err error) {
 		return err
 	}
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
-	w.client, err = client.New(client.Config{Nodes: w.Nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL")})
-	return err
+	// The clients share their connections to the stores, which are not what is measured.
+	storeHTTP := &http.Client{Transport: &http.Transport{
+		DisableCompression: true, MaxIdleConnsPerHost: 512, IdleConnTimeout: 30 * time.Second,
+	}}
+	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
+	for i := range w.clients {
+		w.clients[i], err = client.New(client.Config{Nodes: w.Nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL"), StoreHTTP: storeHTTP})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// anyClient is for deletions and replays, which any host may send.
+func (w *worker) anyClient() *client.Client {
+	return w.clients[rand.IntN(len(w.clients))]
 }
 
 // share returns this worker's part of a total.
@@ -149,7 +166,7 @@ func (w *worker) settleIn() error {
 	w.hosts = make([]*client.Host, max(1, w.share(w.Workload.Holders)))
 	boot := fmt.Sprintf("%016x", rand.Uint64())
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
-		w.hosts[i], err = w.client.Register(ctx, fmt.Sprintf("bench-%d", w.Index+i*w.Count), boot)
+		w.hosts[i], err = w.clients[i%len(w.clients)].Register(ctx, fmt.Sprintf("bench-%d", w.Index+i*w.Count), boot)
 		return err
 	})
 	if err != nil {
@@ -166,7 +183,7 @@ func (w *worker) settleIn() error {
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.readsOwed += readShare; w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
+		if w.readsOwed += w.Workload.ReadShare; w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
 			w.readsOwed--
 			w.lasting = append(w.lasting, hold)
 		}
@@ -268,11 +285,15 @@ func (w *worker) drain() {
 // tidy deletes the snapshots that were doomed, and ends all holds by fencing.
 func (w *worker) tidy(ctx context.Context) error {
 	doomed := w.snapshots.leftovers()
+	hosts := w.hosts
+	if w.KeepHolders {
+		hosts = nil
+	}
 	return errors.Join(
 		Each(ctx, len(doomed), setupCalls, func(ctx context.Context, i int) error {
-			return w.client.DeleteSnapshot(ctx, doomed[i])
+			return w.anyClient().DeleteSnapshot(ctx, doomed[i])
 		}),
-		Each(ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) error {
-			return w.client.Fence(ctx, w.hosts[i].ID(), "the benchmark has ended")
+		Each(ctx, len(hosts), setupCalls, func(ctx context.Context, i int) error {
+			return w.anyClient().Fence(ctx, hosts[i].ID(), "the benchmark has ended")
 		}))
 }

@@ -68,12 +68,13 @@ func against(t *testing.T, lie func(*worker, *api.PinResponse) error) *worker {
 	}})
 	node := httptest.NewServer(handler)
 	t.Cleanup(node.Close)
-	var err error
-	if w.client, err = client.New(client.Config{Nodes: []string{node.URL}}); err != nil {
+	c, err := client.New(client.Config{Nodes: []string{node.URL}})
+	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = w.client.Close(t.Context()) })
-	w.hosts = []*client.Host{w.client.Host("h0-holder")}
+	t.Cleanup(func() { _ = c.Close(t.Context()) })
+	w.clients = []*client.Client{c}
+	w.hosts = []*client.Host{c.Host("h0-holder")}
 	return w
 }
 

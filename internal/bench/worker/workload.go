@@ -17,10 +17,11 @@ const (
 	lastPinShare  = 0.02 // of doomed snapshots: pinned as they are deleted
 	racingShare   = 0.25 // of those: the delete does not wait for the grant
 	replayShare   = 0.01 // of requests
-	readShare     = 0.021
 
 	// Namespace has the snapshots that the benchmark publishes.
 	Namespace = "bench"
+	// HotName is the name of the hottest template, in a run that pins it by name.
+	HotName = "bench-hot:latest"
 	// Timeout is how long a request may take before it is a miss.
 	Timeout = 5 * time.Second
 )
@@ -35,6 +36,15 @@ type Workload struct {
 	PinShare float64
 	Holders  int
 	Holds    int // that last for the whole run
+	// Clients is how many clients the holders are spread over. Each client has its
+	// own connections to the nodes. A worker has at least one.
+	Clients int
+	// ReadShare is the share of holds that read their whole chain.
+	ReadShare float64
+	// HotShare is the share of pins that go to the hottest template, before the
+	// rest are drawn as usual. With HotByName, they give its name and not its ID.
+	HotShare  float64
+	HotByName bool
 
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
@@ -49,7 +59,7 @@ type Workload struct {
 // Standard returns the standard workload.
 func Standard() Workload {
 	return Workload{
-		PinShare: 0.75, Holders: 2000, Holds: 40_000,
+		PinShare: 0.75, Holders: 2000, Holds: 40_000, ReadShare: 0.021,
 		HoldFor: Range{time.Second, 10 * time.Second}, LiveFor: Range{5 * time.Second, time.Minute},
 		ReplayAfter: 90 * time.Second, GiveUpAfter: 65 * time.Second,
 		TokenWindow: 3 * time.Minute, Collector: true,
