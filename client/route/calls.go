@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
 
 var (
@@ -38,138 +39,146 @@ func (t target) in(l lane) target {
 	return t
 }
 
+// A method is one call of the API, as made on one node.
+type method[Req, Resp any] = func(*trunk.Client, context.Context, *Req) (*Resp, error)
+
+// admin makes a method of one of AdminService, whose client most hosts never need.
+func admin[Req, Resp any](m func(api.AdminServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
+	return func(c *trunk.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Admin(), ctx, req) }
+}
+
 func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
-	return call(ctx, r, firstShard, (*node).RegisterHost, req)
+	return call(ctx, r, firstShard, (*trunk.Client).RegisterHost, req)
 }
 
 func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
-	return call(ctx, r, firstShard, (*node).ListHolders, req)
+	return call(ctx, r, firstShard, (*trunk.Client).ListHolders, req)
 }
 
 func (r *Router) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return call(ctx, r, firstShard.in(heartbeats), (*node).Heartbeat, req)
+	return call(ctx, r, firstShard.in(heartbeats), (*trunk.Client).Heartbeat, req)
 }
 
 func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	return call(ctx, r, firstShard.in(fences), (*node).FenceHost, req)
+	return call(ctx, r, firstShard.in(fences), (*trunk.Client).FenceHost, req)
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*node).Pin, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*trunk.Client).Pin, req)
 }
 
 func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*node).GetHold, req)
+	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*trunk.Client).GetHold, req)
 }
 
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()), (*node).Release, req)
+	return call(ctx, r, shardOf(req.GetHold()), (*trunk.Client).Release, req)
 }
 
 func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
-	return call(ctx, r, anyShard, (*node).ListHolds, req)
+	return call(ctx, r, anyShard, (*trunk.Client).ListHolds, req)
 }
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*node).AddLayers, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*trunk.Client).AddLayers, req)
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()).in(storeCalls), (*node).Seal, req)
+	return call(ctx, r, shardOf(req.GetLayer()).in(storeCalls), (*trunk.Client).Seal, req)
 }
 
 func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()), (*node).GetLayer, req)
+	return call(ctx, r, shardOf(req.GetLayer()), (*trunk.Client).GetLayer, req)
 }
 
 func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	return call(ctx, r, shardOf(req.GetHead()).in(storeCalls), (*node).Publish, req)
+	return call(ctx, r, shardOf(req.GetHead()).in(storeCalls), (*trunk.Client).Publish, req)
 }
 
 func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return call(ctx, r, shardOf(req.GetSnapshot()), (*node).DeleteSnapshot, req)
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*trunk.Client).DeleteSnapshot, req)
 }
 
 func (r *Router) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
-	return call(ctx, r, shardOf(req.GetSnapshot()), (*node).GetSnapshot, req)
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*trunk.Client).GetSnapshot, req)
 }
 
 func (r *Router) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	return call(ctx, r, anyShard, (*node).ListSnapshots, req)
+	return call(ctx, r, anyShard, (*trunk.Client).ListSnapshots, req)
 }
 
 func (r *Router) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
-	return call(ctx, r, firstShard, (*node).SetName, req)
+	return call(ctx, r, firstShard, (*trunk.Client).SetName, req)
 }
 
 func (r *Router) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return call(ctx, r, firstShard, (*node).GetName, req)
+	return call(ctx, r, firstShard, (*trunk.Client).GetName, req)
 }
 
 func (r *Router) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
-	return call(ctx, r, firstShard, (*node).ListNames, req)
+	return call(ctx, r, firstShard, (*trunk.Client).ListNames, req)
 }
 
 func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	return call(ctx, r, anyShard, (*node).GetTopology, req)
+	return call(ctx, r, anyShard, (*trunk.Client).GetTopology, req)
 }
 
 func (r *Router) GetStatus(ctx context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {
-	return call(ctx, r, anyShard, (*node).GetStatus, req)
+	return call(ctx, r, anyShard, admin(api.AdminServiceClient.GetStatus), req)
 }
 
 func (r *Router) ListSuspects(ctx context.Context, req *api.ListSuspectsRequest) (*api.ListSuspectsResponse, error) {
-	return call(ctx, r, firstShard, (*node).ListSuspects, req)
+	return call(ctx, r, firstShard, admin(api.AdminServiceClient.ListSuspects), req)
 }
 
 func (r *Router) ExplainLayer(ctx context.Context, req *api.ExplainLayerRequest) (*api.ExplainLayerResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetLayer(), req.GetSnapshot())), (*node).ExplainLayer, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetLayer(), req.GetSnapshot())), admin(api.AdminServiceClient.ExplainLayer), req)
 }
 
 func (r *Router) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).ListDeletions, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.ListDeletions), req)
 }
 
 func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).PauseCollector, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.PauseCollector), req)
 }
 
 func (r *Router) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).ResumeCollector, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.ResumeCollector), req)
 }
 
 func (r *Router) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).GetCollector, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.GetCollector), req)
 }
 
 func (r *Router) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).DryRunMark, req)
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.DryRunMark), req)
 }
 
 func (r *Router) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).Check, req)
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.Check), req)
 }
 
 func (r *Router) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).LoadFiller, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.LoadFiller), req)
 }
 
 func (r *Router) SetNodeDuty(ctx context.Context, req *api.SetNodeDutyRequest) (*api.SetNodeDutyResponse, error) {
-	return call(ctx, r, anyShard, (*node).SetNodeDuty, req)
+	return call(ctx, r, anyShard, admin(api.AdminServiceClient.SetNodeDuty), req)
 }
 
 func (r *Router) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, (*node).BackUpShard, req)
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.BackUpShard), req)
 }
 
 func (r *Router) Settle(ctx context.Context, req *api.SettleRequest) (*api.SettleResponse, error) {
-	return call(ctx, r, target{shard: anyShard.shard, long: true}, (*node).Settle, req)
+	return call(ctx, r, target{shard: anyShard.shard, long: true}, admin(api.AdminServiceClient.Settle), req)
 }
 
 func (r *Router) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).TakeOver, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.TakeOver), req)
 }
 
 func (r *Router) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, (*node).AcceptLoss, req)
+	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.AcceptLoss), req)
 }

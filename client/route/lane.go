@@ -15,11 +15,11 @@ const laneWidth = 512
 type lane int
 
 const (
-	_          lane = iota // most calls
-	storeCalls             // they wait for the store
-	fences                 // they wait for every shard, and must get through an overload
-	heartbeats             // a host whose heartbeats wait may be fenced
-	renewals               // they are answered even while the other calls wait for their shard
+	mostCalls  lane = iota
+	storeCalls      // they wait for the store
+	fences          // they wait for every shard, and must get through an overload
+	heartbeats      // a host whose heartbeats wait may be fenced
+	renewals        // they are answered even while the other calls wait for their shard
 )
 
 func (r *Router) lane(to target) *semaphore.Weighted {

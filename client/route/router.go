@@ -1,5 +1,5 @@
 // Package route delivers calls to a Tidemark cluster. It sends each to the
-// leader of its shard, and repeats it unchanged until the answer is final or
+// leader of its shard or to a node that relays it there, and repeats it unchanged until the answer is final or
 // the context ends. It knows nothing of holds; package client builds on it.
 package route
 
@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -37,20 +36,14 @@ type Router struct {
 
 	mu      sync.Mutex
 	known   map[string]*node // by URL
-	nodes   []*node          // the seeds, and the nodes of the latest topology
+	nodes   []*node          // the seeds and the nodes of the latest topology, by rank
+	relay   int              // which of the preferred nodes relays calls
 	leaders map[int]*node
 	waiting list.List // of *attempt, oldest first
-}
 
-// A node is the way to one node. Router.mu guards all but its clients and URL.
-type node struct {
-	*trunk.Client
-	url string
-
-	down    bool      // it gets no calls until it answers a probe
-	heard   time.Time // its last reply of any kind
-	probed  time.Time // when the last probe was sent
-	probing bool
+	watchTimer *time.Timer
+	watching   bool      // the timer is set for the attempts, and not only for the next refresh
+	refreshed  time.Time // when a node was last asked who leads
 }
 
 // An attempt is one try of a call. It is also that try's context, which is how
@@ -62,6 +55,7 @@ type attempt struct {
 
 	target
 	node     *node
+	client   *trunk.Client
 	leader   *node // of the shard, as believed at the start
 	started  time.Time
 	patience time.Duration
@@ -121,7 +115,9 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 	}
 	r.setNodes(nil)
 	r.life, r.stop = context.WithCancel(context.Background())
-	go r.watch()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watchTimer = time.AfterFunc(0, r.watch)
 	return r, nil
 }
 
@@ -134,7 +130,8 @@ func DefaultHTTP(c *tls.Config) *http.Client {
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8 * laneWidth,
-		IdleConnTimeout:     90 * time.Second,
+		// Nearly all calls go on trunks. An idle connection beside each would double a node's count.
+		IdleConnTimeout: 3 * time.Second,
 	}}
 }
 
@@ -142,18 +139,19 @@ func DefaultHTTP(c *tls.Config) *http.Client {
 func (r *Router) Close() {
 	r.mu.Lock()
 	r.stop()
+	r.watchTimer.Stop()
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		e.Value.(*attempt).cancel(ErrClosed)
 	}
 	for _, n := range r.known {
-		n.Close()
+		n.disconnect()
 	}
 	r.mu.Unlock()
 	r.http.CloseIdleConnections()
 }
 
 // call is the one retry loop. Every call of the API is safe to repeat.
-func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(*node, context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
+func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[Req, Resp], req *Req) (*Resp, error) {
 	var pause backoff.Backoff
 	var failed *node
 	var last error
@@ -168,7 +166,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 			return nil, unanswered(err, last)
 		}
 		a.request = any(req).(proto.Message)
-		resp, err := method(a.node, a, req)
+		resp, err := send(a.client, a, req)
 		cut := context.Cause(a)
 		refused := refusal(err, a.unfit)
 		r.end(a, err == nil, refused != nil, cut != nil)
@@ -195,6 +193,9 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, method func(
 			failed = a.node
 			room.leave()
 		}
+		if cut == errDeposed {
+			continue // the new leader is known, so there is nothing to wait for
+		}
 		if err := pause.Wait(ctx); err != nil {
 			return nil, unanswered(err, last)
 		}
@@ -212,10 +213,13 @@ func (r *Router) begin(ctx context.Context, to target, failed *node, patience ti
 	a.Context, a.cancel = context.WithCancelCause(ctx)
 	a.started = time.Now()
 	a.leader = r.leaders[to.shard]
-	if a.node = a.leader; a.node == nil || a.node.down || a.node == failed {
-		a.node = r.other(failed)
-	}
+	a.node = r.choose(a.leader, failed, a.started)
+	a.client = r.connect(a.node, a.started)
 	a.entry = r.waiting.PushBack(a)
+	if !r.watching {
+		r.watching = true
+		r.watchTimer.Reset(probeAfter)
+	}
 	return a, nil
 }
 
@@ -233,6 +237,9 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	case !cut:
 		a.node.down = true
 	}
+	if a.lane == mostCalls && now.Sub(a.started) > slowCall {
+		r.avoidRelay(a.node)
+	}
 	switch {
 	case a.shard < 0:
 	case a.relayedTo != "":
@@ -240,30 +247,4 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	case succeeded:
 		r.leaders[a.shard] = a.node
 	}
-}
-
-// other picks a node at random. It prefers one that is up, and then one that
-// is not the given one.
-func (r *Router) other(avoid *node) *node {
-	var best *node
-	start := rand.N(len(r.nodes))
-	for i := range r.nodes {
-		n := r.nodes[(start+i)%len(r.nodes)]
-		if !n.down && n != avoid {
-			return n
-		}
-		if best == nil || best.down && (!n.down || best == avoid) {
-			best = n
-		}
-	}
-	return best
-}
-
-func (r *Router) node(url string) *node {
-	n := r.known[url]
-	if n == nil {
-		n = &node{Client: trunk.NewClient(url, observer{r.http}), url: url}
-		r.known[url] = n
-	}
-	return n
 }

@@ -3,21 +3,25 @@ package route
 import (
 	"context"
 	"errors"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 )
 
-// One goroutine watches all attempts, so a call needs no timer. It cuts an
+// One timer watches all attempts, so a call needs none of its own. It cuts an
 // attempt short only on evidence that another would do better, because
 // repeating calls to a cluster that is merely slow makes it slower.
 const (
 	tick = 50 * time.Millisecond
 	// An attempt is looked at when it has waited this long. No election is quicker.
-	probeAfter = 250 * time.Millisecond
+	probeAfter = 100 * time.Millisecond
 	// A node is probed at most this often.
 	probeEvery = 100 * time.Millisecond
+	// Probes are apart by this fraction of the time that the trouble has lasted, up to
+	// probeRarely. Otherwise those of a whole fleet would add much to an overload.
+	probeSlowdown = 8
+	probeRarely   = time.Second
 	// A node is frozen when it has said nothing for this long since a probe,
 	// while another node has.
 	frozenAfter = 600 * time.Millisecond
@@ -36,34 +40,31 @@ var (
 	errOverdue = errors.New("no reply in time")
 )
 
+// watch runs once a tick while attempts wait, and otherwise only to refresh the topology.
 func (r *Router) watch() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	var refreshed time.Time
-	for {
-		r.mu.Lock()
-		now := time.Now()
-		if stalled := r.inspect(now); stalled != nil || now.Sub(refreshed) > refreshEvery {
-			r.probe(r.other(stalled), now)
-			refreshed = now
-		}
-		for _, n := range r.known {
-			if n.down && (slices.Contains(r.nodes, n) || r.leads(n)) {
-				r.probe(n, now)
-			}
-		}
-		r.mu.Unlock()
-		select {
-		case <-ticker.C:
-		case <-r.life.Done():
-			return
-		}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.life.Err() != nil {
+		return
+	}
+	now := time.Now()
+	stalled, waited := r.inspect(now)
+	if stalled != nil && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
+		r.refreshed = now
+		r.probe(r.other(rand.N(preferredNodes), stalled, now), now)
+		r.closeIdle(now)
+	}
+	r.watching = r.waiting.Len() > 0
+	if r.watching {
+		r.watchTimer.Reset(tick)
+	} else {
+		r.watchTimer.Reset(refreshEvery - now.Sub(r.refreshed))
 	}
 }
 
 // inspect looks at the attempts that have waited for a while, and returns the
-// node of one of them. A second node is then asked who leads.
-func (r *Router) inspect(now time.Time) (stalled *node) {
+// node of the oldest, with its age. A second node is then asked who leads.
+func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 	var heard time.Time
 	for _, n := range r.nodes {
 		if n.heard.After(heard) {
@@ -76,8 +77,13 @@ func (r *Router) inspect(now time.Time) (stalled *node) {
 		if age < probeAfter {
 			break
 		}
-		stalled = n
-		r.probe(n, now)
+		if stalled == nil {
+			stalled = n
+			waited = age
+		}
+		if now.Sub(n.probed) >= probeGap(waited) {
+			r.probe(n, now)
+		}
 		switch {
 		case a.long:
 			if n.down && age > goneAfter && heard.Sub(n.heard) > goneAfter {
@@ -94,7 +100,16 @@ func (r *Router) inspect(now time.Time) (stalled *node) {
 			a.cancel(errOverdue)
 		}
 	}
-	return stalled
+	return stalled, waited
+}
+
+func probeGap(trouble time.Duration) time.Duration { return min(trouble/probeSlowdown, probeRarely) }
+
+// probeIfDown is for a node that a call would have used if it were up.
+func (r *Router) probeIfDown(n *node, now time.Time) {
+	if n.down && now.Sub(n.probed) >= probeGap(now.Sub(n.heard)) {
+		r.probe(n, now)
+	}
 }
 
 // probe asks a node for the topology, which shows both that it is alive and
@@ -104,10 +119,11 @@ func (r *Router) probe(n *node, now time.Time) {
 		return
 	}
 	n.probing, n.probed = true, now
+	client := r.connect(n, now)
 	go func() {
 		ctx, cancel := context.WithTimeout(r.life, probeTimeout)
 		defer cancel()
-		topology, err := n.GetTopology(ctx, &api.GetTopologyRequest{})
+		topology, err := client.GetTopology(ctx, &api.GetTopologyRequest{})
 		_, stated := api.StatedReason(err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -126,23 +142,4 @@ func (r *Router) probe(n *node, now time.Time) {
 			}
 		}
 	}()
-}
-
-// setNodes keeps the seeds, which may be the only addresses this host can reach.
-func (r *Router) setNodes(urls []string) {
-	r.nodes = r.nodes[:0]
-	for _, url := range slices.Concat(r.seeds, urls) {
-		if n := r.node(url); !slices.Contains(r.nodes, n) {
-			r.nodes = append(r.nodes, n)
-		}
-	}
-}
-
-func (r *Router) leads(n *node) bool {
-	for _, leader := range r.leaders {
-		if leader == n {
-			return true
-		}
-	}
-	return false
 }

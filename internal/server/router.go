@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -35,7 +34,6 @@ const (
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
 	leaderWait = 3 * time.Second
-	lookAgain  = 20 * time.Millisecond
 )
 
 // Local is a shard that this node leads.
@@ -65,8 +63,11 @@ type Router struct {
 
 	local      [ids.MaxShards]atomic.Pointer[Local]
 	inProgress [ids.MaxShards][classes]atomic.Int64
-	listed     atomic.Int32 // shard 0 has listed at least this many
-	peers      sync.Map     // URL → *peer
+	// leaderless has the calls that wait for their shard to answer, and relaying
+	// those that have waited for a while on its leader.
+	leaderless, relaying [ids.MaxShards]waitList
+	listed               atomic.Int32 // shard 0 has listed at least this many
+	peers                sync.Map     // URL → *peer
 }
 
 // NewRouter returns a router with no local shard. The credential may be nil.
@@ -77,6 +78,7 @@ func NewRouter(c config.Node, repository ids.Repository, e engine.Engine, own *c
 // Lead sends a shard's calls to local until the returned function is called.
 func (r *Router) Lead(local *Local) (resign func()) {
 	r.local[local.ID].Store(local)
+	r.leaderless[local.ID].wakeAll()
 	return func() { r.local[local.ID].CompareAndSwap(local, nil) }
 }
 
@@ -118,58 +120,68 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 	if err := c.checkListed(ctx, to); err != nil {
 		return nil, err
 	}
-	id, began := ids.Shard(to), time.Now()
+	id := ids.Shard(to)
 	class := classIn(ctx)
 	inProgress := c.inProgress[id][class].Add(1)
 	defer c.inProgress[id][class].Add(-1)
 	if inProgress > nodeLimits[class]/shardShare {
 		return nil, class.overloaded("the shard")
 	}
-	// A handover is over in a few milliseconds, and an election takes hundreds.
-	for pause := time.Millisecond; ; pause = min(pause+pause/2, lookAgain) {
-		var cause error = arbiter.ErrEnded
-		if local := c.local[id].Load(); local != nil {
-			reply, err := m.local(local, ctx, req)
-			if err == nil {
-				return reply, nil
-			} else if !shard.Passing(err) {
-				return nil, shard.Explain(err)
-			}
-			cause = err
-		} else if leader := c.engine.Leader(id); leader != "" && leader != c.config.URL && !c.relayed(ctx) {
-			reply, err := m.relay(ctx, c, id, leader, req)
-			if answered(err) {
-				c.nameLeader(ctx, leader)
-				return reply, err
-			}
-			cause = err
-		}
-		if c.relayed(ctx) || time.Since(began) > leaderWait || !clock.Sleep(ctx, pause) {
-			return nil, api.Elsewhere("shard %d has no leader that this node can reach (%v); retry with the same token", id, cause)
-		}
+	reply, answered, err := m.try(ctx, c, id, req)
+	if !answered && !c.relayed(ctx) {
+		waiting, cancel := context.WithTimeout(ctx, leaderWait)
+		defer cancel()
+		c.leaderless[id].until(waiting, func() bool {
+			reply, answered, err = m.try(ctx, c, id, req)
+			return answered
+		})
 	}
+	if !answered {
+		return nil, api.Elsewhere("shard %d has no leader that this node can reach (%v); retry with the same token", id, err)
+	}
+	return reply, err
+}
+
+// try makes a call once. Unless the shard answered, the error says why it did not.
+func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req *Req) (_ *Reply, answered bool, _ error) {
+	if local := c.local[id].Load(); local != nil {
+		reply, err := m.local(local, ctx, req)
+		if err == nil {
+			return reply, true, nil
+		}
+		if shard.Passing(err) {
+			return nil, false, err
+		}
+		return nil, true, shard.Explain(err)
+	}
+	leader := c.engine.Leader(id)
+	if leader == "" || leader == c.config.URL || c.relayed(ctx) {
+		return nil, false, arbiter.ErrEnded
+	}
+	reply, err := m.relay(ctx, c, id, leader, req)
+	if !fromShard(err) {
+		return nil, false, err
+	}
+	c.nameLeader(ctx, leader)
+	return reply, true, err
 }
 
 // relay gives up on a node as soon as another is said to lead, because a
 // frozen node neither answers nor hangs up.
 func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, leader string, req *Req) (*Reply, error) {
+	const lookAfter = 50 * time.Millisecond // most calls are over by then
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	const lookEvery = 5 * lookAgain
-	var look func()
-	look = func() {
-		if c.engine.Leader(id) != leader {
-			cancel()
-		} else if ctx.Err() == nil {
-			time.AfterFunc(lookEvery, look)
-		}
-	}
-	defer time.AfterFunc(lookEvery, look).Stop()
+	look := time.AfterFunc(lookAfter, func() {
+		c.relaying[id].until(ctx, func() bool { return c.engine.Leader(id) != leader })
+		cancel()
+	})
+	defer look.Stop()
 	return m.remote(c.peer(leader), ctx, req)
 }
 
-// answered reports whether a peer's reply is that of the shard.
-func answered(err error) bool {
+// fromShard reports whether a peer's reply is that of the shard.
+func fromShard(err error) bool {
 	_, stated := api.StatedReason(err)
 	return err == nil || stated && !api.IsElsewhere(err)
 }

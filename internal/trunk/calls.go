@@ -68,3 +68,11 @@ func (c *Client) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*a
 func (c *Client) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	return call(ctx, c, releaseLink, req, c.PeerServiceClient.ReleaseLink)
 }
+
+func (c *Client) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	return call(ctx, c, getName, req, c.RepositoryServiceClient.GetName)
+}
+
+func (c *Client) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
+	return call(ctx, c, getTopology, req, c.RepositoryServiceClient.GetTopology)
+}

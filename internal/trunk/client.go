@@ -54,15 +54,23 @@ type Client struct {
 // NewClient returns a client for the node at url. For a trunk, httpClient must
 // speak HTTP/1.1.
 func NewClient(url string, httpClient connect.HTTPClient) *Client {
-	noGzip := connect.WithAcceptCompression("gzip", nil, nil)
-	return &Client{
-		RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip),
-		AdminServiceClient:      api.NewAdminServiceClient(httpClient, url, noGzip),
-		PeerServiceClient:       api.NewPeerServiceClient(httpClient, url, noGzip),
-		url:                     url,
-		http:                    httpClient,
-	}
+	c := NewHostClient(url, httpClient)
+	c.AdminServiceClient = c.Admin()
+	c.PeerServiceClient = api.NewPeerServiceClient(httpClient, url, noGzip)
+	return c
 }
+
+// NewHostClient is NewClient for RepositoryService alone. It takes a third of the memory.
+func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
+	return &Client{RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip), url: url, http: httpClient}
+}
+
+// Admin returns a new client of the same node's AdminService.
+func (c *Client) Admin() api.AdminServiceClient {
+	return api.NewAdminServiceClient(c.http, c.url, noGzip)
+}
+
+var noGzip = connect.WithAcceptCompression("gzip", nil, nil)
 
 // Close ends the trunk, and the calls on it.
 func (c *Client) Close() {
@@ -181,7 +189,6 @@ func (c *Client) connect() error {
 // let the upgrade through, and nothing after it.
 func (c *Client) use(t *trunk) error {
 	pong := t.ping()
-	go t.watch()
 	go func() { t.end(t.deliver()) }()
 	select {
 	case <-pong:
@@ -206,6 +213,7 @@ type trunk struct {
 	calls   sync.Mutex
 	last    uint32
 	waiting map[uint32]chan frame
+	watched bool // watch is due to run
 }
 
 func (t *trunk) expect() (uint32, chan frame) {
@@ -214,6 +222,10 @@ func (t *trunk) expect() (uint32, chan frame) {
 	defer t.calls.Unlock()
 	t.last++
 	t.waiting[t.last] = answer
+	if !t.watched {
+		t.watched = true
+		time.AfterFunc(tick, t.watch)
+	}
 	return t.last, answer
 }
 
@@ -239,34 +251,26 @@ func (t *trunk) deliver() error {
 	}
 }
 
-// watch ends a trunk that a partition has left dead. TCP would take minutes.
+// watch ends a trunk that a partition has left dead. TCP would take minutes. It
+// runs once a tick for as long as calls wait.
 func (t *trunk) watch() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-t.ended:
-			return
-		}
-		if t.idle() {
-			continue
-		}
-		if t.quiet.Add(1) > maxQuiet {
-			t.end(errSilent)
-		}
-		t.ping()
+	t.calls.Lock()
+	waiting := len(t.waiting) > 0
+	t.watched = waiting
+	t.calls.Unlock()
+	if !waiting {
+		return
 	}
+	if t.quiet.Add(1) > maxQuiet {
+		t.end(errSilent)
+		return
+	}
+	t.ping()
+	time.AfterFunc(tick, t.watch)
 }
 
 func (t *trunk) ping() <-chan frame {
 	number, pong := t.expect()
 	_ = t.send(number, ping, nil, nil) // an empty frame can always be made
 	return pong
-}
-
-func (t *trunk) idle() bool {
-	t.calls.Lock()
-	defer t.calls.Unlock()
-	return len(t.waiting) == 0
 }

@@ -35,6 +35,8 @@ type Handler struct {
 	allow   Allow
 	check   Check
 	methods [methods]method
+	// idle reaches the goroutines that wait for a call. All sessions share them.
+	idle chan job
 }
 
 // An Allow may refuse a call before its request is read.
@@ -45,7 +47,7 @@ type Check func(ctx context.Context, procedure string, request any) error
 
 // Checking returns a handler like h, whose calls must pass allow and check.
 func (h *Handler) Checking(allow Allow, check Check) *Handler {
-	return &Handler{wrap: h.wrap, allow: allow, check: check, methods: h.methods}
+	return &Handler{wrap: h.wrap, allow: allow, check: check, methods: h.methods, idle: h.idle}
 }
 
 type method struct {
@@ -56,7 +58,7 @@ type method struct {
 
 // NewHandler returns a handler to mount at Path.
 func NewHandler(s Services, wrap Wrapper) *Handler {
-	return &Handler{wrap: wrap, methods: [methods]method{
+	return &Handler{wrap: wrap, idle: make(chan job), methods: [methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
@@ -69,6 +71,8 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		addForwarded:   serve(api.PeerServiceAddForwardedProcedure, s.AddForwarded),
 		pinForLink:     serve(api.PeerServicePinForLinkProcedure, s.PinForLink),
 		releaseLink:    serve(api.PeerServiceReleaseLinkProcedure, s.ReleaseLink),
+		getName:        serve(api.RepositoryServiceGetNameProcedure, s.GetName),
+		getTopology:    serve(api.RepositoryServiceGetTopologyProcedure, s.GetTopology),
 	}}
 }
 
@@ -129,7 +133,6 @@ type session struct {
 	*Handler
 	*line
 	header http.Header
-	idle   chan job
 
 	calls   sync.Mutex
 	running map[uint32]context.CancelFunc
@@ -137,12 +140,13 @@ type session struct {
 
 type job struct {
 	frame
+	session  *session
 	ctx      context.Context
 	reserved int // in the caller's account
 }
 
 func (h *Handler) newSession(l *line, header http.Header) *session {
-	return &session{Handler: h, line: l, header: header, idle: make(chan job), running: map[uint32]context.CancelFunc{}}
+	return &session{Handler: h, line: l, header: header, running: map[uint32]context.CancelFunc{}}
 }
 
 // serve answers calls until the line or ctx ends, and then cancels the rest.
@@ -200,14 +204,16 @@ func (s *session) abandon(call uint32) {
 func (s *session) receiveCall(f frame, size int) error {
 	reserved, refusal := s.admit(s.methods[f.kind].procedure, size)
 	if refusal != nil {
-		s.reply(f.call, "", nil, refusal)
+		if s.reply(f.call, "", nil, refusal) {
+			go s.flush(true)
+		}
 		_, err := s.reader.Discard(size)
 		return err
 	}
 	var err error
 	f.payload, err = s.readPayload(size)
 	if err == nil {
-		err = s.dispatch(job{frame: f, reserved: reserved})
+		err = s.dispatch(job{frame: f, session: s, reserved: reserved})
 	}
 	if err != nil {
 		s.account.Release(reserved)
@@ -236,19 +242,17 @@ func (s *session) dispatch(j job) error {
 	select {
 	case s.idle <- j:
 	default:
-		go s.work(j)
+		go work(j, s.idle)
 	}
 	return nil
 }
 
-func (s *session) work(j job) {
+func work(j job, more <-chan job) {
 	for retire := time.After(workerLife); ; {
-		s.answer(j)
+		j.session.answer(j)
 		select {
-		case j = <-s.idle:
+		case j = <-more:
 		case <-retire:
-			return
-		case <-s.ended:
 			return
 		}
 	}
@@ -283,16 +287,27 @@ func (s *session) finish(j job) {
 	delete(s.running, j.call)
 }
 
+// answer writes the reply itself, unless another goroutine is already writing.
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
-	s.reply(j.call, leader, reply, err)
+	if s.reply(j.call, leader, reply, err) {
+		s.flush(s.busy())
+	}
 }
 
-func (s *session) reply(call uint32, leader string, reply proto.Message, err error) {
+func (s *session) busy() bool {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	return len(s.running) > 0
+}
+
+// reply queues a reply, and reports whether the caller must call flush.
+func (s *session) reply(call uint32, leader string, reply proto.Message, err error) (mustFlush bool) {
 	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(leader))), leader...)
 	if err == nil {
-		if err = s.send(call, succeeded, prefix, reply); err == nil {
-			return
+		mustFlush, err = s.queue(call, succeeded, prefix, reply)
+		if err == nil {
+			return mustFlush
 		}
 	}
 	kind, message := failed, string(api.Unavailable)+": "+err.Error()
@@ -308,7 +323,9 @@ func (s *session) reply(call uint32, leader string, reply proto.Message, err err
 	if len(message) > maxMessage {
 		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
 	}
-	if err := s.send(call, kind, append(prefix, message...), nil); err != nil {
+	mustFlush, err = s.queue(call, kind, append(prefix, message...), nil)
+	if err != nil {
 		s.end(err)
 	}
+	return mustFlush
 }

@@ -24,7 +24,7 @@ const Path = "/trunk"
 
 // protocol changes with the frames or the numbers of the methods. A client
 // that is refused uses plain calls.
-const protocol = "tidemark-trunk/3"
+const protocol = "tidemark-trunk/4"
 
 // A frame is the size of its payload, the number of its call, a kind, and the payload.
 const headerSize = 4 + 4 + 1
@@ -45,6 +45,8 @@ const (
 	addForwarded
 	pinForLink
 	releaseLink
+	getName
+	getTopology
 	methods
 )
 
@@ -61,8 +63,11 @@ const (
 	maxPayload = 1 << 20
 	maxMessage = 4 << 10 // of an error, which may quote its request
 	// maxUnsent ends a connection whose other end has stopped reading.
-	maxUnsent  = 64 << 20
-	bufferSize = 64 << 10
+	maxUnsent = 64 << 20
+	// smallBacklog is how much a line may have unsent, whatever its account says.
+	smallBacklog = 64 << 10
+	// bufferSize is small, because a node has thousands of lines.
+	bufferSize = 16 << 10
 )
 
 var (
@@ -77,40 +82,54 @@ var (
 type line struct {
 	conn   io.ReadWriteCloser
 	reader *bufio.Reader
-	ready  chan struct{}
 	ended  chan struct{}
 
 	// account is charged for frames until they are written. It is nil at the client's end.
 	account *limit.Account
 
-	mu     sync.Mutex
-	unsent []byte
-	err    error // why it ended
+	mu       sync.Mutex
+	unsent   *[]byte // from batches, or nil
+	flushing bool    // some goroutine will write what is unsent
+	err      error   // why it ended
 }
 
 func newLine(conn io.ReadWriteCloser, reader io.Reader) *line {
-	l := &line{conn: conn, reader: bufio.NewReaderSize(reader, bufferSize), ready: make(chan struct{}, 1), ended: make(chan struct{})}
-	go l.write()
-	return l
+	return &line{conn: conn, reader: bufio.NewReaderSize(reader, bufferSize), ended: make(chan struct{})}
 }
 
-// Frames are made in buffers from scratch, and read into buffers from payloads.
+// Frames are made in buffers from batches, and read into buffers from payloads.
+// So an idle line has no buffer for writing, and no goroutine for it either.
 var (
-	scratch  = sync.Pool{New: func() any { return new([]byte) }}
+	batches  = sync.Pool{New: func() any { return new([]byte) }}
 	payloads = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// send queues a frame whose payload is prefix and then m, which may be nil.
-// It fails only if the frame cannot be made.
+func recycle(batch *[]byte) {
+	if cap(*batch) <= maxPayload {
+		batches.Put(batch)
+	}
+}
+
+// send sends a frame whose payload is prefix and then m, which may be nil. It
+// never waits for the connection, and fails only if the frame cannot be made.
 func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) error {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	frame, err := proto.MarshalOptions{}.MarshalAppend(append(append((*buffer)[:0], make([]byte, headerSize)...), prefix...), m)
+	mustFlush, err := l.queue(call, kind, prefix, m)
+	if mustFlush {
+		go l.flush(true)
+	}
+	return err
+}
+
+// queue adds a frame to what is unsent. It reports whether the caller must call flush.
+func (l *line) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mustFlush bool, err error) {
+	buffer := batches.Get().(*[]byte)
+	frame := append((*buffer)[:0], make([]byte, headerSize)...)
+	frame, err = proto.MarshalOptions{}.MarshalAppend(append(frame, prefix...), m)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if len(frame) > headerSize+maxPayload {
-		return errTooLarge
+		return false, errTooLarge
 	}
 	*buffer = frame
 	be.PutUint32(frame, uint32(len(frame)-headerSize))
@@ -118,42 +137,46 @@ func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) erro
 	frame[8] = kind
 
 	l.mu.Lock()
-	first, clogged := len(l.unsent) == 0, len(l.unsent) > maxUnsent
-	if l.err == nil {
-		l.unsent = append(l.unsent, frame...)
-		affordable := l.account.Charge(len(frame))
-		// Only a line that has a backlog of its own can be to blame.
-		clogged = clogged || !affordable && len(l.unsent) > bufferSize
+	if l.err != nil {
+		l.mu.Unlock()
+		return false, nil
 	}
+	affordable := l.account.Charge(len(frame))
+	if l.unsent == nil {
+		l.unsent = buffer
+	} else {
+		*l.unsent = append(*l.unsent, frame...)
+		recycle(buffer)
+	}
+	// Only a line that has a backlog of its own can be to blame.
+	clogged := len(*l.unsent) > maxUnsent || !affordable && len(*l.unsent) > smallBacklog
+	mustFlush = !l.flushing
+	l.flushing = true
 	l.mu.Unlock()
 	if clogged {
 		l.end(errClogged)
-	} else if first {
-		select {
-		case l.ready <- struct{}{}:
-		default:
-		}
 	}
-	return nil
+	return mustFlush, nil
 }
 
-func (l *line) write() {
-	var batch []byte
+// flush writes until nothing is unsent. If the line is busy, it first lets other
+// goroutines add their frames, since a commit wakes many callers at once.
+func (l *line) flush(busy bool) {
+	if busy {
+		runtime.Gosched()
+	}
 	for {
-		select {
-		case <-l.ready:
-		case <-l.ended:
+		l.mu.Lock()
+		batch := l.unsent
+		l.unsent = nil
+		l.flushing = batch != nil
+		l.mu.Unlock()
+		if batch == nil {
 			return
 		}
-		runtime.Gosched() // a commit wakes many callers, so let the rest add their frames
-		if cap(batch) > maxPayload {
-			batch = nil
-		}
-		l.mu.Lock()
-		batch, l.unsent = l.unsent, batch[:0]
-		l.mu.Unlock()
-		_, err := l.conn.Write(batch)
-		l.account.Release(len(batch))
+		_, err := l.conn.Write(*batch)
+		l.account.Release(len(*batch))
+		recycle(batch)
 		if err != nil {
 			l.end(err)
 		}
@@ -211,8 +234,11 @@ func (l *line) end(err error) {
 	l.mu.Lock()
 	first := l.err == nil
 	if first {
-		l.account.Release(len(l.unsent))
-		l.err, l.unsent = err, nil
+		l.err = err
+	}
+	if l.unsent != nil {
+		l.account.Release(len(*l.unsent))
+		l.unsent = nil
 	}
 	l.mu.Unlock()
 	if first {

@@ -377,3 +377,9 @@ func TestNothingOutlivesClose(t *testing.T) {
 		return !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "trunk.(*")
 	})
 }
+
+func (t *trunk) idle() bool {
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	return len(t.waiting) == 0
+}

@@ -1,0 +1,163 @@
+package route
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/trunk"
+)
+
+// This file chooses the node for each call. If every host connected to every
+// leader, each node would have as many connections as the fleet has hosts. So a
+// Router ranks the nodes at random and prefers the first few. It calls a leader
+// directly if that is one of them, or if it has many calls for it. One of the
+// preferred nodes relays all other calls (journal/connections.md).
+const (
+	// preferredNodes is enough that nothing is relayed in a small cluster.
+	preferredNodes = 10
+	// A leader for which there are busyCalls in a second is called directly for busyFor.
+	// Only a few thousand hosts can be that busy with one node.
+	busyCalls = 50
+	busyFor   = 10 * time.Second
+	// After a call that took longer than slowCall, the next preferred node relays.
+	slowCall = 30 * time.Millisecond
+	// The connection to a node that has had no call for idleAfter is closed, unless it is preferred.
+	idleAfter = 20 * time.Second
+)
+
+// A node is the way to one node. Router.mu guards all but its URL.
+type node struct {
+	url    string
+	rank   uint64
+	client *trunk.Client // nil while it is not in use
+	used   time.Time
+
+	preferred bool
+	calls     int // for the shards that it leads, since counted
+	counted   time.Time
+	busyUntil time.Time
+
+	down    bool      // it gets no calls until it answers a probe
+	heard   time.Time // its last reply of any kind
+	probed  time.Time // when the last probe was sent
+	probing bool
+}
+
+func (r *Router) node(url string) *node {
+	n := r.known[url]
+	if n == nil {
+		n = &node{url: url, rank: rand.Uint64()}
+		r.known[url] = n
+	}
+	return n
+}
+
+// setNodes keeps the seeds, which may be the only addresses this host can reach.
+func (r *Router) setNodes(urls []string) {
+	for _, n := range r.nodes {
+		n.preferred = false
+	}
+	r.nodes = r.nodes[:0]
+	for _, url := range slices.Concat(r.seeds, urls) {
+		r.nodes = append(r.nodes, r.node(url))
+	}
+	slices.SortFunc(r.nodes, func(a, b *node) int { return cmp.Compare(a.rank, b.rank) })
+	r.nodes = slices.Compact(r.nodes)
+	for _, n := range r.preferred() {
+		n.preferred = true
+	}
+}
+
+func (r *Router) preferred() []*node { return r.nodes[:min(preferredNodes, len(r.nodes))] }
+
+// choose returns the node for a call. Its shard's leader may be unknown, and
+// failed is the node of its last try, if any.
+func (r *Router) choose(leader, failed *node, now time.Time) *node {
+	if leader != nil && leader.countCall(now) {
+		if !leader.down && leader != failed {
+			return leader
+		}
+		r.probeIfDown(leader, now)
+	}
+	return r.other(r.relay, failed, now)
+}
+
+// countCall counts a call for a shard that the node leads, and reports whether
+// such calls go to it directly.
+func (n *node) countCall(now time.Time) (direct bool) {
+	if now.Sub(n.counted) > time.Second {
+		n.counted = now
+		n.calls = 0
+	}
+	n.calls++
+	if n.calls >= busyCalls {
+		n.busyUntil = now.Add(busyFor)
+	}
+	return n.preferred || now.Before(n.busyUntil)
+}
+
+// other returns a node that is up and is not the given one. It looks at the
+// preferred nodes first, beginning at start. If there is none, any node will do.
+func (r *Router) other(start int, avoid *node, now time.Time) *node {
+	preferred := r.preferred()
+	for i := range preferred {
+		n := preferred[(start+i)%len(preferred)]
+		if !n.down && n != avoid {
+			return n
+		}
+		r.probeIfDown(n, now)
+	}
+	var best *node
+	start = rand.N(len(r.nodes))
+	for i := range r.nodes {
+		n := r.nodes[(start+i)%len(r.nodes)]
+		if !n.down && n != avoid {
+			return n
+		}
+		if best == nil || best.down && (!n.down || best == avoid) {
+			best = n
+		}
+	}
+	return best
+}
+
+// avoidRelay has the next preferred node relay from now on, if n is the one that does.
+// The leader may have been the slow one, but a change costs nothing.
+func (r *Router) avoidRelay(n *node) {
+	preferred := r.preferred()
+	for i := range preferred {
+		at := (r.relay + i) % len(preferred)
+		if preferred[at] == n {
+			r.relay = at + 1
+		}
+		if preferred[at] == n || !preferred[at].down {
+			return
+		}
+	}
+}
+
+// connect returns the client of a node, for a call that is about to be made.
+func (r *Router) connect(n *node, now time.Time) *trunk.Client {
+	if n.client == nil {
+		n.client = trunk.NewHostClient(n.url, observer{r.http})
+	}
+	n.used = now
+	return n.client
+}
+
+func (n *node) disconnect() {
+	if n.client != nil {
+		n.client.Close()
+		n.client = nil
+	}
+}
+
+func (r *Router) closeIdle(now time.Time) {
+	for _, n := range r.known {
+		if !n.preferred && now.Sub(n.used) > idleAfter {
+			n.disconnect()
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package route
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+)
+
+// routerOf returns a router that knows so many nodes, and calls none.
+func routerOf(nodes int) *Router {
+	r := &Router{http: http.DefaultClient, known: map[string]*node{}}
+	for i := range nodes {
+		r.seeds = append(r.seeds, fmt.Sprint("http://node", i))
+	}
+	r.setNodes(nil)
+	return r
+}
+
+func TestAFleetsConnectionsAreFewAndEvenlySpread(t *testing.T) {
+	const hosts, nodes = 2000, 60
+	connections := map[string]int{}
+	now := time.Now()
+	for range hosts {
+		r := routerOf(nodes)
+		used := map[*node]bool{}
+		for _, leader := range r.nodes {
+			n := r.choose(leader, nil, now)
+			used[n] = true
+			r.avoidRelay(n) // as if every call were slow
+		}
+		for n := range used {
+			connections[n.url]++
+		}
+	}
+	for url, n := range connections {
+		if n > hosts/4 {
+			t.Errorf("%s has connections from %d of %d hosts", url, n, hosts)
+		}
+	}
+}
+
+func TestABusyLeaderIsCalledDirectlyUntilItIsIdle(t *testing.T) {
+	r := routerOf(60)
+	leader := r.nodes[59]
+	now := time.Now()
+	for i := 1; i <= busyCalls; i++ {
+		if direct := r.choose(leader, nil, now) == leader; direct != (i == busyCalls) {
+			t.Fatalf("call %d went directly: %v", i, direct)
+		}
+	}
+	r.connect(leader, now)
+	r.connect(r.nodes[0], now)
+	now = now.Add(2 * idleAfter)
+	r.closeIdle(now)
+	if r.choose(leader, nil, now) == leader || leader.client != nil || r.nodes[0].client == nil {
+		t.Error("only the connection to the preferred node should be left")
+	}
+}
+
+func TestASlowRelayIsLeft(t *testing.T) {
+	r := routerOf(60)
+	relay := r.choose(r.nodes[59], nil, time.Now())
+	r.avoidRelay(relay)
+	if r.choose(r.nodes[59], nil, time.Now()) == relay {
+		t.Error("it still relays")
+	}
+}

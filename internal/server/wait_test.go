@@ -1,0 +1,37 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestWaitingCallsLookOneAtATimeAndAreWokenTogether(t *testing.T) {
+	const calls = 20_000 // taking turns, they would need a minute
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var list waitList
+	var looks atomic.Int64
+	var changed atomic.Bool
+	var all sync.WaitGroup
+	began := time.Now()
+	for range calls {
+		all.Go(func() {
+			list.until(ctx, func() bool {
+				looks.Add(1)
+				return changed.Load()
+			})
+		})
+	}
+	time.Sleep(200 * time.Millisecond)
+	if got, most := looks.Load(), int64(time.Since(began)/lookEvery); got > most {
+		t.Errorf("the calls looked %d times, where one call alone would look %d times", got, most)
+	}
+	changed.Store(true)
+	all.Wait()
+	if ctx.Err() != nil {
+		t.Error("some calls were not woken")
+	}
+}
