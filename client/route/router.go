@@ -189,6 +189,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		// the call keeps its place, or newer ones would pass it for as long as that lasts.
 		if refused != nil && refused.Reason == api.Overloaded {
 			failed = nil
+			pause.Lengthen()
 		} else {
 			failed = a.node
 			room.leave()

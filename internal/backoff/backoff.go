@@ -17,6 +17,9 @@ const (
 // A Backoff paces the retries of one request. Its zero value is ready.
 type Backoff struct{ step time.Duration }
 
+// Lengthen doubles the next wait, for when retries themselves add to the trouble.
+func (b *Backoff) Lengthen() { b.step *= 2 }
+
 // Wait sleeps for a random time, or until ctx ends. The time grows by half
 // and not twofold, so that a request notices soon when an election is over.
 func (b *Backoff) Wait(ctx context.Context) error {

@@ -37,7 +37,7 @@ var (
 )
 
 // A Client makes calls to one node: the busy ones on a trunk whenever it has
-// one, and the rest the plain way. No call waits for a dial.
+// one, and the rest the plain way. No call waits for the first dial.
 type Client struct {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
@@ -49,6 +49,10 @@ type Client struct {
 	mu      sync.Mutex
 	dialing bool // or resting after it
 	closed  bool
+	// replaced is closed when a trunk that has ended has a successor, or is refused
+	// one. It is nil at other times. Meanwhile a plain call needs the one place in plainTurn.
+	replaced  chan struct{}
+	plainTurn chan struct{}
 }
 
 // NewClient returns a client for the node at url. For a trunk, httpClient must
@@ -62,7 +66,7 @@ func NewClient(url string, httpClient connect.HTTPClient) *Client {
 
 // NewHostClient is NewClient for RepositoryService alone. It takes a third of the memory.
 func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
-	return &Client{RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip), url: url, http: httpClient}
+	return &Client{RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip), url: url, http: httpClient, plainTurn: make(chan struct{}, 1)}
 }
 
 // Admin returns a new client of the same node's AdminService.
@@ -77,6 +81,7 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
+	c.stopWaiting()
 	if t := c.current.Swap(nil); t != nil {
 		t.end(errClosed)
 	}
@@ -90,9 +95,22 @@ type Listener interface {
 
 func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
 	t := c.current.Load()
-	if t == nil {
-		c.startDial()
-		return plain(ctx, req)
+	for ; t == nil; t = c.current.Load() {
+		replaced := c.startDial()
+		if replaced == nil {
+			return plain(ctx, req)
+		}
+		// Trunks end when a node is overloaded. If each of their calls then opened
+		// a connection of its own, the node would never recover.
+		select {
+		case c.plainTurn <- struct{}{}:
+			defer func() { <-c.plainTurn }()
+			c.startDial() // the last one may have failed while this call waited
+			return plain(ctx, req)
+		case <-replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -142,15 +160,19 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	return api.Errorf(api.Reason(reason), "%s", message)
 }
 
-func (c *Client) startDial() {
+// startDial returns c.replaced.
+func (c *Client) startDial() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dialing || c.closed {
-		return
+		return c.replaced
 	}
 	c.dialing = true
 	go func() {
 		if err := c.connect(); errors.Is(err, errRefused) {
+			c.mu.Lock()
+			c.stopWaiting()
+			c.mu.Unlock()
 			time.Sleep(restAfterRefusal)
 		} else if err != nil {
 			time.Sleep(restAfterFailure)
@@ -159,6 +181,15 @@ func (c *Client) startDial() {
 		defer c.mu.Unlock()
 		c.dialing = false
 	}()
+	return c.replaced
+}
+
+// stopWaiting wakes the calls that wait for a new trunk. The caller holds c.mu.
+func (c *Client) stopWaiting() {
+	if c.replaced != nil {
+		close(c.replaced)
+		c.replaced = nil
+	}
 }
 
 // connect dials, and returns when the trunk has ended.
@@ -199,8 +230,14 @@ func (c *Client) use(t *trunk) error {
 	if c.current.Store(t); c.closed {
 		t.end(errClosed)
 	}
+	c.stopWaiting()
 	c.mu.Unlock()
 	<-t.ended
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.replaced = make(chan struct{})
+	}
 	c.current.Store(nil)
 	return nil
 }

@@ -299,6 +299,30 @@ func TestABrokenTrunkFailsItsCallsAndIsReplaced(t *testing.T) {
 	}
 }
 
+func TestTheCallsOfABrokenTrunkDoNotEachOpenAConnection(t *testing.T) {
+	t.Parallel()
+	var broken atomic.Bool
+	n := newNode(t, func(w http.ResponseWriter, req *http.Request) {
+		if broken.Load() {
+			http.Error(w, "overloaded", http.StatusServiceUnavailable)
+			return
+		}
+		impostor(func(l *line) { untilACall(l) })(w, req)
+	})
+	c := n.connected(t)
+	broken.Store(true)
+	ask(t.Context(), c, "", "")
+	eventually(t, "the trunk to end", func() bool { return c.current.Load() == nil })
+	for range 50 {
+		go ask(t.Context(), c, "stick", "")
+	}
+	eventually(t, "a plain call", func() bool { return n.stuck.Load() > 0 })
+	time.Sleep(300 * time.Millisecond)
+	if calls := n.stuck.Load(); calls > 1 {
+		t.Errorf("%d plain calls are under way", calls)
+	}
+}
+
 func TestImpatientCallersFindASilentTrunk(t *testing.T) {
 	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())
