@@ -121,7 +121,7 @@ func TestACopyRunsBesideTheOriginal(t *testing.T) {
 	requireClean(t, o, v, err)
 	story := v.Faults[0].Detail
 	t.Log(story)
-	if !strings.Contains(story, "stale records: true") || strings.Contains(story, "ended 0 ") {
+	if !strings.Contains(story, "tried to write 2 records") || strings.Contains(story, "ended 0 ") {
 		t.Error("the copy had no reason to delete")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,13 +44,14 @@ func (f *fault) clone() {
 		return
 	}
 	defer ns.close()
+	writes := &recordWrites{paths: map[string]bool{}}
 	for url, front := range fronts {
 		listener, err := ns.listen(hostOf(url))
 		f.check(err)
 		if err != nil {
 			return
 		}
-		server := &http.Server{Handler: front, ErrorLog: log.New(io.Discard, "", 0)}
+		server := &http.Server{Handler: writes.watch(front), ErrorLog: log.New(io.Discard, "", 0)}
 		defer server.Close()
 		go server.Serve(listener)
 	}
@@ -65,7 +67,31 @@ func (f *fault) clone() {
 	transport := f.users.HTTP().Transport.(*http.Transport).Clone()
 	transport.DialContext = ns.dial
 	defer transport.CloseIdleConnections()
-	f.misuse(&http.Client{Transport: transport}, nodes[0].URL)
+	f.misuse(&http.Client{Transport: transport}, nodes[0].URL, writes)
+}
+
+// recordWrites notes which ownership records the copy has tried to write.
+type recordWrites struct {
+	mu    sync.Mutex
+	paths map[string]bool
+}
+
+func (w *recordWrites) watch(store http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
+			w.mu.Lock()
+			w.paths[r.URL.Path] = true
+			w.mu.Unlock()
+		}
+		store.ServeHTTP(response, r)
+	})
+}
+
+// shards returns how many shards have tried.
+func (w *recordWrites) shards() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.paths)
 }
 
 func (p *process) copyDir() string { return p.Dir + ".copy" }
@@ -129,8 +155,9 @@ func startCopy(ns *namespace, n *process) (stop func(), err error) {
 }
 
 // misuse does what somebody might who takes the copy for a scratch cluster: it
-// ends every snapshot and hold there. It goes on until well after the copy's wait.
-func (f *fault) misuse(client *http.Client, url string) {
+// ends every snapshot and hold there. It goes on until the copy has given up, or all its
+// shards have ended their wait and tried to take the bucket, and then for some more time.
+func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 	ctx, cancel := context.WithTimeout(f.ctx, f.Patience)
 	defer cancel()
 	admin := api.NewAdminServiceClient(client, url)
@@ -140,18 +167,27 @@ func (f *fault) misuse(client *http.Client, url string) {
 			return
 		}
 	}
-	busy, cancel := context.WithTimeout(ctx, 5*RecordEvery)
-	defer cancel()
+	repository := api.NewRepositoryServiceClient(client, url)
 	ended := 0
-	for clock.Sleep(busy, 200*time.Millisecond) {
-		ended += f.endEverything(busy, api.NewRepositoryServiceClient(client, url))
+	for writes.shards() < f.users.Shards() && !f.anyForeign(ctx, admin) {
+		ended += f.endEverything(ctx, repository)
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			f.check(errors.New("the copy of the cluster neither gave up nor tried to write its records; see node*.copy.log"))
+			return
+		}
 	}
+	ended += f.endEverything(ctx, repository)
+	rest := 2 * RecordEvery
+	if writes.shards() == 0 {
+		rest += 3 * RecordEvery // its wait is not over yet
+	}
+	clock.Sleep(ctx, rest)
 	var states []string
 	f.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
 		states = append(states, fmt.Sprint(c.Ownership.GetState(), " with ", c.Condemned, " condemned"))
 		return true
 	})
-	f.say("the copy ended %d snapshots and holders, and its shards are %s", ended, strings.Join(states, ", "))
+	f.say("the copy ended %d snapshots and holders, and tried to write %d records; its shards are %s", ended, writes.shards(), strings.Join(states, ", "))
 }
 
 // endEverything returns how many snapshots and holders it has ended.

@@ -74,12 +74,7 @@ func (f *fault) startAgain(lost, survivors []*process) error {
 	}
 	f.restart(lost...)
 	return f.until("the shards have settled", func() bool {
-		foreign := false
-		f.everyShard(f.ctx, f.users.Admin(), func(c *api.GetCollectorResponse) bool {
-			foreign = foreign || c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_FOREIGN
-			return true
-		})
-		if foreign {
+		if f.anyForeign(f.ctx, f.users.Admin()) {
 			_ = f.operate("force-start", "--yes") // if it fails, a shard is still foreign next time
 		}
 		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)

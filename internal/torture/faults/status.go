@@ -159,3 +159,12 @@ func (in *Injector) everyShard(ctx context.Context, admin api.AdminServiceClient
 	}
 	return true
 }
+
+// anyForeign reports whether a shard has found another history's record in the bucket.
+func (in *Injector) anyForeign(ctx context.Context, admin api.AdminServiceClient) (foreign bool) {
+	in.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
+		foreign = c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+		return !foreign
+	})
+	return foreign
+}
