@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
@@ -47,6 +49,9 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	}); err != nil {
 		return nil, err
 	}
+	if err := rememberStores(c); err != nil {
+		return nil, err
+	}
 	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))
 }
 
@@ -60,7 +65,46 @@ func repositoryFile(r ids.Repository) string {
 
 // monitorBuckets stops the node if it was started with another repository's buckets.
 func (n *node) monitorBuckets(ctx context.Context) error {
-	return n.layers.Monitor(ctx, store.MonitorOptions{Health: &n.health, Log: n.log, BallastSize: int64(n.config.BallastMiB) << 20})
+	remembered, _ := os.ReadFile(storesPath(n.config)) // without the file, the stores are new to the node
+	options := store.MonitorOptions{
+		Health: &n.health, Log: n.log, BallastSize: int64(n.config.BallastMiB) << 20,
+		CheckedBefore: string(remembered) == describeStores(n.config),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.layers.Monitor(ctx, options) })
+	if !options.CheckedBefore {
+		group.Go(func() error {
+			n.rememberStoresOnceChecked(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (n *node) rememberStoresOnceChecked(ctx context.Context) {
+	for n.layers.Checked() != nil {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
+	if err := rememberStores(n.config); err != nil {
+		n.log.Warn("could not note which stores have been checked", "error", err)
+	}
+}
+
+// rememberStores notes that the configured stores have had the repository's markers.
+func rememberStores(c config.Node) error {
+	return dirs.WriteFile(storesPath(c), []byte(describeStores(c)))
+}
+
+func storesPath(c config.Node) string { return filepath.Join(c.Dir, "stores") }
+
+func describeStores(c config.Node) string {
+	var text strings.Builder
+	for _, s := range c.Stores {
+		fmt.Fprintf(&text, "%q %q %q\n", s.URL, s.Bucket, s.Prefix)
+	}
+	return text.String()
 }
 
 // askStore repeats a question until the store gives an answer.

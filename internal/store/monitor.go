@@ -100,6 +100,10 @@ type MonitorOptions struct {
 	Health      *health.Registry
 	Log         *slog.Logger
 	BallastSize int64 // in bytes, of one row of each bucket's ballast
+	// CheckedBefore says that an earlier run of the node found the markers at these same
+	// addresses. A bucket that seems empty is then no mistake in its config, and the
+	// store's answers may be false (I13), so the node waits and does not stop.
+	CheckedBefore bool
 }
 
 // Monitor checks the buckets, and then keeps looking at them and keeps their
@@ -200,6 +204,9 @@ func (m *monitor) recognise(ctx context.Context) error {
 		return nil
 	}
 	err := m.checkTraces(ctx)
+	if errors.Is(err, ErrForeign) && m.CheckedBefore {
+		return ErrMissing
+	}
 	if err == nil && m.index == 0 {
 		err = m.layers.CheckGeneration(ctx)
 	}

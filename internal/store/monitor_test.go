@@ -42,11 +42,16 @@ func found(t *testing.T, buckets ...Bucket) ids.Repository {
 }
 
 func startNode(t *testing.T, repository ids.Repository, buckets ...Bucket) *testNode {
+	return startNodeWith(t, MonitorOptions{}, repository, buckets...)
+}
+
+func startNodeWith(t *testing.T, o MonitorOptions, repository ids.Repository, buckets ...Bucket) *testNode {
 	ctx, stop := context.WithCancel(t.Context())
 	n := &testNode{Layers: NewLayers(repository, buckets), t: t, ended: make(chan error, 1), stop: stop}
-	go func() {
-		n.ended <- n.Monitor(ctx, MonitorOptions{Health: &n.health, Log: slog.New(slog.DiscardHandler), BallastSize: testBallast})
-	}()
+	o.Health = &n.health
+	o.Log = slog.New(slog.DiscardHandler)
+	o.BallastSize = testBallast
+	go func() { n.ended <- n.Monitor(ctx, o) }()
 	time.Sleep(time.Second)
 	return n
 }
@@ -312,6 +317,22 @@ func TestTheWrongBucket(t *testing.T) {
 		time.Sleep(patience)
 		running.wantProblems("bucket_foreign")
 		running.wantShut()
+	})
+}
+
+func TestAKnownBucketThatSeemsEmptyDoesNotStopANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newMemoryBucket()
+		repository := found(t, b)
+		truth := b.objects
+		b.objects = newMemoryBucket().objects
+		n := startNodeWith(t, MonitorOptions{CheckedBefore: true}, repository, b)
+		time.Sleep(time.Minute)
+		n.wantProblems("bucket_marker_missing")
+		n.wantShut()
+		b.with(func() { b.objects = truth })
+		time.Sleep(time.Minute)
+		n.wantWorking()
 	})
 }
 
