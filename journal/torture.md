@@ -118,3 +118,71 @@ None of these found the two bugs in `docs/replication.md`. A benchmark did, by a
 took minutes to rebuild and torture's take milliseconds. Torture needs a shape with big shards.
 
 Nor could any find the growth of memory that ba31c75 limits: their catalogs are small, and the long rounds do not watch memory.
+
+## Copies, lost majorities, system clocks and a store that lies
+
+Added by a tester who did not write the ownership records. `docs/guarantees.md` says what the faults do.
+
+### The choices
+
+- **A copy needs the same URLs as the original,** because a node's URL is its name. The proxies could have told the two apart by the process that owns a connection, but one wrong lookup would join the clusters. So the copy runs in a network namespace, and its only way out is a store proxy that marks its DELETEs. That needs root.
+- **A plain copy proves little.** Under load the original writes its record several times a second, so the copy finds a foreign record at once and stops. So it is usually shown the old records for ever. It then grants, ends some 250 snapshots and holders, and condemns, and only its conditional write stops it.
+- **A loss divides the record.** Teaching every rule which answers a loss excuses would have weakened them all. The two parts are judged apart, with different hosts, and three rules span them. The audit does it the other way, so the two complement each other.
+- **The system clock is moved by a build overlay** of `time.Now`. Shifting dates in the store's proxy needs no compiler, but it would spoil URLs that were signed before the jump, and miss certificates. The first build compiles every package anew, so `make test` has none of it.
+- **False 404s go only to nodes,** because the workload's reads are the evidence. Each is recorded, and excuses only a refused seal of that chain during that call. The checker now judges every such refusal, and not only the last.
+- The new kinds of fault are in the deck, so a seed no longer draws the faults that it drew before.
+
+### That it can fail
+
+`TestEveryRuleCanFail` has ten more spoiled records. Two bugs were also planted by hand:
+
+| Bug | Result |
+|---|---|
+| A shard that has gone back in time does not pause | `TestLossOfAMajority` reported 58 violations of `P2 stays until the resume`. |
+| A failed write of the record counts as done if a read still shows the old version | At first it was missed. The copy ran for a fixed 10 s, and a change of leader restarts its wait, so its first write came at about that time. It now runs until every shard has tried to write. Of two finished runs after that, one reported 11 violations of `P1 a copy deletes nothing` and **one passed**. The likely reason is that a copy soon misses a layer that the original has deleted, and that alarm stops its deletion too. |
+
+### The runs
+
+All shared one machine, at loads of 30 to 100, with 15 to 30 sessions a second. They are short, and none is a round of `make torture`.
+
+| Seed | Time | Shape | Faults | Acknowledged calls | Result |
+|---|---|---|---|---|---|
+| 11 | 150 s | `--system-clock` | 18 | 58,817 | T5 |
+| 11 | 150 s | The same, after T5 | 61 | 38,723 | Clean |
+| 12 | 3 min | Two stores; only lies, restarts, empty disks and copies | 59 | 48,247 | Clean, with three copies and 687 false 404s |
+| 13 | 150 s | `--lose-majority` | | | Stopped by hand: the test's operator passed an empty `--credential` |
+| 13 | 150 s | The same, mended | 68 | 45,403 | Clean: 195 snapshots and holds survived, and 143 more layers stayed |
+| 14 | 3 min | `--lose-majority`, five replicas, a forced start | 71 | 49,035 | Clean |
+| 15 | 3 min | `--secure --system-clock`; clocks, restarts, partitions, denied records and copies | 63 | 34,535 | T7 |
+| 16 | 100 s | Denied records and stale listings, while nodes and shards are added | 53 | 8,035 | T6 |
+| 16 | 100 s | The same, after T6 | 52 | 8,686 | Clean |
+| 17 | 2 min | Old and empty disks, freezes, denied layers and clean stops | 69 | 15,304 | Clean |
+MORE_RUNS
+
+### What they found
+
+- **T5, a limit of the test.** One disk was emptied, all nodes were frozen, and a second disk was emptied after a commit but before the first had been refilled. No write was lost. But two of three logs were, and a shard must then assume the worst, so it paused its deletion until an operator came. The faults are as harsh as before. The test now notes such an overlap, and only then runs `gc resume`, with no takeover and no acceptance of a loss. An operator who replaces disks should wait for `status` between them.
+- **T6, a bug.** A node that was serving exited with "wrong bucket". It had just restarted, the store denied the marker for 5 s, and a stale listing showed nothing of the repository. That is a conclusion from absence. The exit is right for a mistake in the config, so a node now remembers the addresses at which it has found its markers, and at those it waits. `TestAKnownBucketThatSeemsEmptyDoesNotStopANode` keeps the case.
+- **T7, a limit that remains.** With TLS, a node whose clock was ten years ahead refused valid callers as `unauthenticated`, which is final, and did not start. The workload believed those refusals, which accounts for the violations that I read of the 132. A node cannot tell this from real expiry until the store has answered, so runs with TLS now move clocks by at most 12 hours. A node that does know its clock to be wrong could answer `unavailable`. It does not yet.
+- When all nodes stopped at once, each asked for the final record, and the losers of that race warned that there was none. They now see that one was written. No test covers this. A shard that changes its leader during the stop still gets no final record, which only costs the wait.
+
+### The review of tests that the ownership records and plain objects changed
+
+| Change | Verdict |
+|---|---|
+| `test/backup_test.go` follows the new runbook | **Stricter.** `fsck` must name the missing layers, and a resume is refused until their loss is accepted. |
+| `storeOutage` wanted the parent sealed, and then only "not deleted" | **Weaker** than it had to be. Every layer of the chain must now be condemned, and no more. |
+| `strays` lost its multipart uploads; `TestMultipart` became `TestParts` | **As strict,** since those uploads are gone, with more decoys and four more scenarios. `StoreRestarts` no longer counts uploads, and so no longer shows that the kill hit one. |
+| `test/attach_test.go`: `--give-up-after`, and no empty `--parent` | **As strict** for the corrupt chunk. That a read waits by default has its own tests. |
+| `test/force_test.go`, `test/failover_test.go` | Not changed. |
+| `walk_test.go` lost the test that recovery doubts a listed object, and the case that strays do not hold up settling | **Weaker.** `TestARecoveryAsksAboutAListedLayerAndNoOtherObject` puts both back. |
+| `settle_test.go` lost three tests of upgrades, and accepts losses | **As strict.** Those formats are refused now. What is dropped is as before, and nothing may be dropped sooner. |
+| `brake_test.go`, `internal/backup/backup_test.go` | **As strict.** The test of serials by the clock became one that a restored shard grants nothing before it has read its records. |
+| The audit's layers in parts | **Stricter.** A part is now uploaded, and again late. |
+
+I changed the audit in these ways, which somebody else should check:
+
+- `P4 leaves first` forbade condemning a parent before its child was deleted, which the design now does on purpose. It now forbids a parent's *deletion* before the child's, and its condemnation before the child's.
+- The operator takes over forced shards that are foreign, and no others, and accepts the loss before the resume. The first `fsck` may find only missing layers, and the second nothing. Late uploads are accepted at the end, but no more of them than there are forgotten layers in the bucket.
+- "The other shards go on" is checked once they have seen the bucket, because all have started cold. A shard that an earlier loss left unsettled is not one of the others.
+- The records' period is 4 s or 1 s in the forced tests, and listings ask for snapshots with missing layers too, as torture's do.
