@@ -157,7 +157,7 @@ All shared one machine, at loads of 30 to 100, with 15 to 30 sessions a second. 
 | 16 | 100 s | Denied records and stale listings, while nodes and shards are added | 53 | 8,035 | T6 |
 | 16 | 100 s | The same, after T6 | 52 | 8,686 | Clean |
 | 17 | 2 min | Old and empty disks, freezes, denied layers and clean stops | 69 | 15,304 | Clean |
-| 17 | 2 min | Only empty disks and freezes, 0.7 s apart | 72 | 6,570 | Clean |
+| 17 | 2 min | Only empty disks and freezes, 0.7 s apart | 72 | 6,570 | Clean, with one resume as in T5 |
 | 15 | 3 min | As above, with the limit of T7, so not the same faults | 60 | 35,017 | Clean |
 | 18 | 3 min | `--engine postgres --system-clock` | 73 | 35,876 | Clean |
 
