@@ -1353,7 +1353,8 @@ func (x *PackedURLs) GetSignatures() []byte {
 type GetHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"` // optional: from the latest renewal
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                                 // optional: from the latest renewal
+	CountShared   bool                   `protobuf:"varint,3,opt,name=count_shared,json=countShared,proto3" json:"count_shared,omitempty"` // asks for `shared_layers`, which costs the node some reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,12 +1403,22 @@ func (x *GetHoldRequest) GetProof() []byte {
 	return nil
 }
 
+func (x *GetHoldRequest) GetCountShared() bool {
+	if x != nil {
+		return x.CountShared
+	}
+	return false
+}
+
 type GetHoldResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`   // without `holder`; only `id` and `released`, if it is released or unconfirmed
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // root first; only `id` and `transfer`, if it is unconfirmed
-	Renewal       *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
-	Unconfirmed   bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the answer rests on the proof, so the hold may have ended since
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hold        *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`   // without `holder`; only `id` and `released`, if it is released or unconfirmed
+	Chain       []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // root first; only `id` and `transfer`, if it is unconfirmed
+	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the answer rests on the proof, so the hold may have ended since
+	// How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
+	// two layers do not count. It is a hint for merging, and may be too high or out of date.
+	SharedLayers  int32 `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1479,13 @@ func (x *GetHoldResponse) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *GetHoldResponse) GetSharedLayers() int32 {
+	if x != nil {
+		return x.SharedLayers
+	}
+	return 0
 }
 
 // A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it.
@@ -3187,15 +3205,17 @@ const file_repository_proto_rawDesc = "" +
 	"\x06places\x18\x03 \x03(\rR\x06places\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x04 \x01(\fR\n" +
-	"signatures\":\n" +
+	"signatures\"]\n" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb4\x01\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
+	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\xd9\x01\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xe3\x01\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12#\n" +
+	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\"\xe3\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +

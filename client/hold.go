@@ -117,6 +117,19 @@ func (h *Hold) Request() *api.PinRequest { return h.req }
 // Snapshot returns the ID of the snapshot that was pinned, or "" for a layer.
 func (h *Hold) Snapshot() string { return h.req.GetSnapshot() }
 
+// SharedLayers asks how many of the chain's first layers other snapshots use too,
+// as a hint for layer.PlanMerge. The snapshots of its last two layers do not count.
+func (h *Hold) SharedLayers(ctx context.Context) (int, error) {
+	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: h.ID(), CountShared: true})
+	if err != nil {
+		return 0, err
+	}
+	if resp.Hold.GetReleased() {
+		return 0, fmt.Errorf("%s: %w", h.ID(), ErrReleased)
+	}
+	return int(resp.SharedLayers), nil
+}
+
 // Read returns the verified bytes of Chain()[i].
 func (h *Hold) Read(ctx context.Context, i int) ([]byte, error) {
 	var buf bytes.Buffer

@@ -77,3 +77,26 @@ func TestADeepChainOfALargeVMFits(t *testing.T) {
 		t.Error("that is more than the budget")
 	}
 }
+
+func TestForksShareTheirAncestorsIndexesAndOneBudget(t *testing.T) {
+	fork := func(extents int64) *stack {
+		s := &stack{}
+		s.scattered(100_000) // 2.5 MiB
+		s.scattered(extents)
+		return s
+	}
+	o := OpenOptions{Pool: NewIndexPool(4 << 20)}
+	var chains []*Chain
+	for i := range int64(20) {
+		chains = append(chains, must(OpenWith(t.Context(), fork(i+1), o)))
+	}
+	stranger := &stack{}
+	stranger.scattered(100_001)
+	_, err := OpenWith(t.Context(), stranger, o)
+	if !errors.Is(err, ErrIndexTooLarge) {
+		t.Errorf("beside %d open chains, got the error %v", len(chains), err)
+	}
+	runtime.KeepAlive(chains)
+	// Those chains are no longer in use.
+	must(OpenWith(t.Context(), stranger, o))
+}

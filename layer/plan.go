@@ -1,24 +1,95 @@
 package layer
 
-// Urgency says how much a merge may cost its caller.
+// Urgency says why a merge is being considered.
 type Urgency int
 
 const (
 	// Background is for a merge that nobody waits for.
 	Background Urgency = iota
 	// Leaving is for the last checkpoint on a host, which waits for the merge.
+	// It has the same rules, because a sandbox that keeps moving gets no other merges.
 	Leaving
-	// Forced is for a chain that must become shorter now.
+	// Forced is for a chain that must become shorter now. At least its upper half is merged.
 	Forced
 )
 
+// A mergePolicy trades uploads against dead bytes and depth. journal/merge-policy.md compares some.
+type mergePolicy struct {
+	// maxWaste is how many times the visible bytes a sandbox's own layers may store.
+	maxWaste float64
+	// ownDepth is how many layers of its own a sandbox may have.
+	ownDepth int
+	// dwarfs says when a layer is too large to join a merge that is only for depth:
+	// when it has more than this many times the visible bytes of all the layers above it.
+	dwarfs float64
+}
+
+var defaultPolicy = mergePolicy{maxWaste: 1.5, ownDepth: 16, dwarfs: 0.5}
+
+const (
+	// crowdedDepth is the depth at which shared layers are merged too. It leaves
+	// a background merge time to finish before the chain is full.
+	crowdedDepth = 40
+	// fewestMerged keeps merges of the newest layers apart. A sandbox's previous
+	// checkpoint still shares the layers below its last merge, and must have time to go.
+	fewestMerged = 3
+)
+
 // PlanMerge says whether to merge the layers [from:] of a chain. Other snapshots
-// share its first layers, as many as shared says.
+// share its first layers, as many as shared says. Merging those would free
+// nothing, so they are left alone unless the chain is too deep. It makes no request.
 func PlanMerge(chain *Chain, shared int, urgency Urgency) (from int, ok bool) {
-	depth := chain.Depth()
-	if urgency == Forced && depth > 1 {
-		return min(max(shared, 1), depth/2, depth-2), true
+	if chain.Depth() < 2 {
+		return 0, false
 	}
-	from = max(shared, 1)
-	return from, depth-from >= 8
+	from, ok = defaultPolicy.plan(chain.Usage(), min(max(shared, 0), chain.Depth()))
+	if urgency != Forced {
+		return from, ok
+	}
+	if !ok {
+		from = chain.Depth()
+	}
+	return min(from, chain.Depth()/2, chain.Depth()-2), true
+}
+
+func (p mergePolicy) plan(usage []Usage, shared int) (from int, ok bool) {
+	from, ok = p.mostWasteful(usage, shared)
+	switch {
+	case ok:
+		return from, true
+	case len(usage)-shared > p.ownDepth:
+		return p.topTier(usage, shared, fewestMerged), true
+	case len(usage) >= crowdedDepth:
+		return p.topTier(usage, 1, p.ownDepth/2), true
+	}
+	return 0, false
+}
+
+// mostWasteful returns the top layers whose merge frees the most for each byte
+// that it uploads, if the sandbox's own layers store too much.
+func (p mergePolicy) mostWasteful(usage []Usage, shared int) (from int, ok bool) {
+	var stored, visible, worst float64
+	for i := len(usage) - 1; i >= shared; i-- {
+		stored += float64(usage[i].Stored)
+		visible += float64(usage[i].Visible)
+		if len(usage)-i >= fewestMerged && stored/visible >= worst {
+			worst = stored / visible
+			from = i
+		}
+	}
+	return from, worst > 0 && stored > p.maxWaste*visible
+}
+
+// topTier returns at least the fewest top layers, down to the first that dwarfs those
+// above it. So a byte is uploaded again only into a layer several times as large as its last.
+func (p mergePolicy) topTier(usage []Usage, lowest, fewest int) (from int) {
+	var above float64
+	for from = len(usage); from > lowest; from-- {
+		next := float64(usage[from-1].Visible)
+		if len(usage)-from >= fewest && next > p.dwarfs*above {
+			break
+		}
+		above += next
+	}
+	return from
 }

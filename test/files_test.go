@@ -30,6 +30,7 @@ func TestFiles(t *testing.T) {
 		{"AFileChanges", aFileChanges},
 		{"NoRoom", noRoom},
 		{"Interrupted", interrupted},
+		{"SharedLayers", sharedLayers},
 	})
 }
 

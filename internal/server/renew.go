@@ -21,7 +21,7 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	}
 	limited, cancel := context.WithTimeout(ctx, shardWait)
 	defer cancel()
-	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold})
+	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared})
 	// Overload counts too, because the calls that wait for a dead shard soon fill its room.
 	if !api.ReasonOf(unanswered).Retryable() {
 		return reply, unanswered

@@ -37,6 +37,12 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	}
 	chain := sealedLayers(entries)
 	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, entries)}
+	if req.CountShared {
+		reply.SharedLayers = int32(view.SharedLayers(entries))
+	}
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
 	return reply, presignGets(s.Store, reply.Chain, chain)
 }
 

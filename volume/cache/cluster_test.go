@@ -159,3 +159,28 @@ func BenchmarkFirstBlock(b *testing.B) {
 		measure("depth=60,in-turn", 60, func(s layer.Source) layer.Source { return &inTurn{Source: s} })
 	}
 }
+
+func TestAPushWithACacheReadsNothingAgain(t *testing.T) {
+	var requests atomic.Int64
+	d := newDeep(t, 1, 1<<20, func(r *http.Request) {
+		if r.Method == http.MethodGet {
+			requests.Add(1)
+		}
+	})
+	dir := t.TempDir()
+	o := files.PushOptions{Parent: d.snapshots[55], Files: []files.File{{Name: "disk", Path: filepath.Join(t.TempDir(), "disk")}}}
+	// The first push needs one request for each layer, which brings its sums too.
+	for i, want := range []int64{56, 0, 0} {
+		must(t, os.WriteFile(o.Files[0].Path, bytes.Repeat([]byte{1, byte(i)}, 1<<19), 0o600))
+		var err error
+		o.Cache, err = cache.Open(dir, cache.Options{NoHedging: true}) // as a new process would
+		must(t, err)
+		requests.Store(0)
+		snapshot, err := files.Push(t.Context(), d.host, o)
+		must(t, err, o.Cache.Close())
+		o.Parent = snapshot.Id
+		if requests.Load() != want {
+			t.Errorf("push %d read from the store %d times, want %d", i, requests.Load(), want)
+		}
+	}
+}

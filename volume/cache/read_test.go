@@ -51,7 +51,7 @@ func (s *store) ReadRange(ctx context.Context, i int, p []byte, offset int64) er
 	return nil
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -75,18 +75,28 @@ func newStore(t *testing.T, size int64, depth int) *store {
 				_, _ = random.Read(s.want[e.Offset:][:e.Length])
 			}
 		}
-		object, err := layer.Builder{NewScratch: func() (layer.Scratch, error) {
-			scratch, err := os.CreateTemp(t.TempDir(), "")
-			t.Cleanup(func() { scratch.Close() })
-			return scratch, err
-		}}.Build(t.Context(), in)
+		object, err := layer.Builder{NewScratch: scratchIn(t)}.Build(t.Context(), in)
 		check(t, err)
-		data, err := io.ReadAll(io.NewSectionReader(object, 0, object.Size))
-		check(t, err)
-		s.objects = append(s.objects, data)
-		s.layers = append(s.layers, &api.Layer{Id: fmt.Sprint(i), Spec: &api.LayerSpec{Kind: object.Kind, Size: object.Size}})
+		s.add(t, object)
 	}
 	return s
+}
+
+func scratchIn(t testing.TB) func() (layer.Scratch, error) {
+	dir := t.TempDir()
+	return func() (layer.Scratch, error) {
+		scratch, err := os.CreateTemp(dir, "")
+		t.Cleanup(func() { scratch.Close() })
+		return scratch, err
+	}
+}
+
+func (s *store) add(t testing.TB, object *layer.Object) {
+	data := make([]byte, object.Size)
+	_, err := object.ReadAt(data, 0)
+	check(t, err)
+	s.objects = append(s.objects, data)
+	s.layers = append(s.layers, &api.Layer{Id: fmt.Sprint(len(s.layers)), Spec: &api.LayerSpec{Kind: object.Kind, Size: object.Size}})
 }
 
 // open reads the store through a cache that has only memory.

@@ -1,0 +1,53 @@
+package catalog
+
+const (
+	// ownHeads is how many of a chain's last layers may be heads without counting
+	// as shared. They are a sandbox's newest checkpoint, and the one that it is about to delete.
+	ownHeads = 2
+	// maxBranchReads bounds the search of a chain's side branches.
+	maxBranchReads = 512
+)
+
+// SharedLayers says how many of a chain's first layers other snapshots use too.
+// It is only a hint for merging, so it takes no turn in the order. When in doubt
+// it answers high, as it does for layers on other shards.
+//
+// Holds do not count, and so neither does a branch that a merge has left behind.
+func (v *View) SharedLayers(chain []Entry) int {
+	reads := maxBranchReads
+	var next uint64 // the layer above, which is the chain's own child
+	for depth := len(chain); depth > 0; depth-- {
+		id := chain[depth-1].ID
+		if id.Shard != v.shard {
+			return depth
+		}
+		countHeads := depth <= len(chain)-ownHeads
+		if v.leadsToSnapshot(id.Serial, next, countHeads, &reads) {
+			return depth
+		}
+		next = id.Serial
+	}
+	return 0
+}
+
+// leadsToSnapshot reports whether a layer, or a descendant by way of any child but
+// one, is a published head. It also says so once it has used up its reads.
+func (v *View) leadsToSnapshot(layer, exceptChild uint64, countHeads bool, reads *int) bool {
+	heads := in(tableKeeper).serial(layer).tag(byHead)
+	if countHeads && v.count(heads, 1) > 0 {
+		return true
+	}
+	prefix := in(tableKeeper).serial(layer).tag(byChild)
+	children := v.keys(prefix, prefix.end(), *reads+1)
+	*reads -= len(children)
+	for _, k := range children {
+		if *reads < 0 {
+			return true
+		}
+		child := k.lastSerial()
+		if child != exceptChild && v.leadsToSnapshot(child, 0, true, reads) {
+			return true
+		}
+	}
+	return false
+}
