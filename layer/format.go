@@ -79,7 +79,7 @@ type descriptor struct {
 	blocks    int64
 }
 
-func (d descriptor) kind() string {
+func (d *descriptor) kind() string {
 	raw := binary.BigEndian.AppendUint32(d.tailSum[:], uint32(d.tailSize))
 	raw = binary.BigEndian.AppendUint32(raw, uint32(d.blocks))
 	if d.encrypted {
@@ -104,21 +104,21 @@ func parseKind(kind string) (descriptor, error) {
 }
 
 // overhead is what encryption adds to each chunk, to each page of sums and to the index.
-func (d descriptor) overhead() int64 {
+func (d *descriptor) overhead() int64 {
 	if d.encrypted {
 		return sealOverhead
 	}
 	return 0
 }
 
-func (d descriptor) pages() int64 { return (d.blocks + sumsPerPage - 1) / sumsPerPage }
+func (d *descriptor) pages() int64 { return (d.blocks + sumsPerPage - 1) / sumsPerPage }
 
 // pageOffset returns the place of a page among the stored sums, or their end for the page after the last.
-func (d descriptor) pageOffset(page int64) int64 {
+func (d *descriptor) pageOffset(page int64) int64 {
 	return min(page*sumsPerPage, d.blocks)*sumSize + page*d.overhead()
 }
 
-func (d descriptor) sumsSize() int64 { return d.pageOffset(d.pages()) }
+func (d *descriptor) sumsSize() int64 { return d.pageOffset(d.pages()) }
 
 // Sections says how many bytes at the end of a layer's object are its tail, and
 // how many before those are the sums of its blocks. Both are 0 for a foreign layer.
