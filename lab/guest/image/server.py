@@ -13,6 +13,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 import traceback
 import zlib
 
@@ -184,8 +185,30 @@ def check():
     return hashlib.sha256(json.dumps(state).encode()).hexdigest()[:16]
 
 
+def throughput(operation, block_kib, seed):
+    """Returns the MiB/s of direct I/O on the data files: all of them in large blocks, or small blocks at random."""
+    rng = random.Random(seed)
+    block = block_kib * 1024
+    paths = sorted(path for path in files if "/data/" in path)
+    if operation == "write":
+        paths = [f"/tmp/scratch{i}" for i in range(len(paths))]
+    fds = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) for path in paths]
+    places = [(fd, offset) for fd in fds for offset in range(0, MIB, block)]
+    if len(places) > 2000:
+        places = rng.sample(places, 2000)
+    transfer = os.preadv if operation == "read" else os.pwritev
+    with mmap.mmap(-1, block) as buffer:
+        buffer.write(make_data(rng, block))
+        start = time.monotonic()
+        moved = sum(transfer(fd, [buffer], offset) for fd, offset in places)
+        seconds = time.monotonic() - start
+    for fd in fds:
+        os.close(fd)
+    return str(moved / MIB / seconds)
+
+
 def main():
-    requests = {f.__name__: f for f in [ping, run, prepare, work, dirty, check]}
+    requests = {f.__name__: f for f in [ping, run, prepare, work, dirty, check, throughput]}
     print("\nanswer " + json.dumps({"result": "booted"}), flush=True)
     for line in sys.stdin:
         try:
