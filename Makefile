@@ -23,6 +23,17 @@ demo: build ## Start a cluster, run the main job where one can watch it, and cle
 demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM, fork it, and resume it, one fork lazily (needs Debian on x86-64)
 	go run ./examples/vm
 
+.PHONY: bench-vm
+bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (half an hour; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
+	@(for program in restic zstd; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends restic zstd; }
+	go build -o bin/benchvm ./lab/benchvm
+	bin/benchvm $(ARGS)
+
+.tools/vm/disk: $(wildcard lab/guest/image/*) | system-packages
+	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
+	lab/guest/image/build.sh $(@D)
+
 .tools/guest/initrd: $(wildcard examples/vm/guest/*)
 	examples/vm/guest/build.sh $(@D)
 

@@ -40,6 +40,9 @@ const (
 	// AgentServiceCreateVolumeProcedure is the fully-qualified name of the AgentService's CreateVolume
 	// RPC.
 	AgentServiceCreateVolumeProcedure = "/tidemark.v1.AgentService/CreateVolume"
+	// AgentServicePrepareQemuProcedure is the fully-qualified name of the AgentService's PrepareQemu
+	// RPC.
+	AgentServicePrepareQemuProcedure = "/tidemark.v1.AgentService/PrepareQemu"
 	// AgentServiceCheckpointVolumeProcedure is the fully-qualified name of the AgentService's
 	// CheckpointVolume RPC.
 	AgentServiceCheckpointVolumeProcedure = "/tidemark.v1.AgentService/CheckpointVolume"
@@ -58,6 +61,7 @@ const (
 type AgentServiceClient interface {
 	OpenVolume(context.Context, *OpenVolumeRequest) (*OpenVolumeResponse, error)
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
+	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
@@ -85,6 +89,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceCreateVolumeProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("CreateVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		prepareQemu: connect.NewClient[PrepareQemuRequest, PrepareQemuResponse](
+			httpClient,
+			baseURL+AgentServicePrepareQemuProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("PrepareQemu")),
 			connect.WithClientOptions(opts...),
 		),
 		checkpointVolume: connect.NewClient[CheckpointVolumeRequest, CheckpointVolumeResponse](
@@ -118,6 +128,7 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type agentServiceClient struct {
 	openVolume       *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
 	createVolume     *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
+	prepareQemu      *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
 	checkpointVolume *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	closeVolume      *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
 	listVolumes      *connect.Client[ListVolumesRequest, ListVolumesResponse]
@@ -136,6 +147,15 @@ func (c *agentServiceClient) OpenVolume(ctx context.Context, req *OpenVolumeRequ
 // CreateVolume calls tidemark.v1.AgentService.CreateVolume.
 func (c *agentServiceClient) CreateVolume(ctx context.Context, req *CreateVolumeRequest) (*CreateVolumeResponse, error) {
 	response, err := c.createVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PrepareQemu calls tidemark.v1.AgentService.PrepareQemu.
+func (c *agentServiceClient) PrepareQemu(ctx context.Context, req *PrepareQemuRequest) (*PrepareQemuResponse, error) {
+	response, err := c.prepareQemu.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -182,6 +202,7 @@ func (c *agentServiceClient) GetAgentStatus(ctx context.Context, req *GetAgentSt
 type AgentServiceHandler interface {
 	OpenVolume(context.Context, *OpenVolumeRequest) (*OpenVolumeResponse, error)
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
+	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
@@ -205,6 +226,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceCreateVolumeProcedure,
 		svc.CreateVolume,
 		connect.WithSchema(agentServiceMethods.ByName("CreateVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServicePrepareQemuHandler := connect.NewUnaryHandlerSimple(
+		AgentServicePrepareQemuProcedure,
+		svc.PrepareQemu,
+		connect.WithSchema(agentServiceMethods.ByName("PrepareQemu")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceCheckpointVolumeHandler := connect.NewUnaryHandlerSimple(
@@ -237,6 +264,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceOpenVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCreateVolumeProcedure:
 			agentServiceCreateVolumeHandler.ServeHTTP(w, r)
+		case AgentServicePrepareQemuProcedure:
+			agentServicePrepareQemuHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCloseVolumeProcedure:
@@ -260,6 +289,10 @@ func (UnimplementedAgentServiceHandler) OpenVolume(context.Context, *OpenVolumeR
 
 func (UnimplementedAgentServiceHandler) CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CreateVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.PrepareQemu is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error) {

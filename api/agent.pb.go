@@ -159,7 +159,11 @@ type OpenVolumeRequest struct {
 	// The file that a VM will map as its memory. It is read-only, and `NAME.diff` beside it takes
 	// the changes. By default it is the file called "memory", if there is one. With "", every file
 	// is plainly writable.
-	Memory        *string `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
+	Memory *string `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
+	// A snapshot of a VM is refused with `does_not_fit` if this host's CPU lacks something that the
+	// VM had. If the VMM is given here, as in "firecracker/1.15.0", its release must match too.
+	Vmm           string `protobuf:"bytes,4,opt,name=vmm,proto3" json:"vmm,omitempty"`
+	Force         bool   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"` // open it even if it does not fit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +217,20 @@ func (x *OpenVolumeRequest) GetMemory() string {
 		return *x.Memory
 	}
 	return ""
+}
+
+func (x *OpenVolumeRequest) GetVmm() string {
+	if x != nil {
+		return x.Vmm
+	}
+	return ""
+}
+
+func (x *OpenVolumeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type OpenVolumeResponse struct {
@@ -364,6 +382,137 @@ func (x *CreateVolumeResponse) GetVolume() *Volume {
 	return nil
 }
 
+// Says how to start QEMU on a volume, and lets checkpoints of the volume find that QEMU.
+// `tidemark volume qemu` calls this. It refuses to resume a VM that another release of QEMU has
+// saved, or whose volume has changed since it was opened.
+type PrepareQemuRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // QEMU's, such as "7.2.22"
+	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`    // resume it even if another release has saved it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareQemuRequest) Reset() {
+	*x = PrepareQemuRequest{}
+	mi := &file_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareQemuRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareQemuRequest) ProtoMessage() {}
+
+func (x *PrepareQemuRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareQemuRequest.ProtoReflect.Descriptor instead.
+func (*PrepareQemuRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PrepareQemuRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PrepareQemuRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *PrepareQemuRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type PrepareQemuResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Memory        string                 `protobuf:"bytes,1,opt,name=memory,proto3" json:"memory,omitempty"` // the path of the file to map, with share=off
+	MemoryBytes   int64                  `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Socket        string                 `protobuf:"bytes,3,opt,name=socket,proto3" json:"socket,omitempty"` // the path at which QEMU is to serve QMP
+	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`   // the path of the stream for -incoming, or empty if the VM is to boot
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareQemuResponse) Reset() {
+	*x = PrepareQemuResponse{}
+	mi := &file_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareQemuResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareQemuResponse) ProtoMessage() {}
+
+func (x *PrepareQemuResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareQemuResponse.ProtoReflect.Descriptor instead.
+func (*PrepareQemuResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PrepareQemuResponse) GetMemory() string {
+	if x != nil {
+		return x.Memory
+	}
+	return ""
+}
+
+func (x *PrepareQemuResponse) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *PrepareQemuResponse) GetSocket() string {
+	if x != nil {
+		return x.Socket
+	}
+	return ""
+}
+
+func (x *PrepareQemuResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // Publishes a volume's files as they are at one instant during the call. The reply comes when the
 // snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes.
 type CheckpointVolumeRequest struct {
@@ -375,11 +524,15 @@ type CheckpointVolumeRequest struct {
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Last      bool              `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"` // the volume is about to leave this host, so merge first if its chain needs it
-	// The VMM to pause, capture and resume. Without one, the files are taken as they are.
+	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu, if there is
+	// one. Otherwise the files are taken as they are, unless they have the saved memory of a VM,
+	// which would no longer match its disks.
 	//
 	// Types that are valid to be assigned to Vmm:
 	//
 	//	*CheckpointVolumeRequest_Firecracker
+	//	*CheckpointVolumeRequest_Qemu
+	//	*CheckpointVolumeRequest_NoVm
 	Vmm           isCheckpointVolumeRequest_Vmm `protobuf_oneof:"vmm"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -387,7 +540,7 @@ type CheckpointVolumeRequest struct {
 
 func (x *CheckpointVolumeRequest) Reset() {
 	*x = CheckpointVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +552,7 @@ func (x *CheckpointVolumeRequest) String() string {
 func (*CheckpointVolumeRequest) ProtoMessage() {}
 
 func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +565,7 @@ func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckpointVolumeRequest) GetName() string {
@@ -466,6 +619,24 @@ func (x *CheckpointVolumeRequest) GetFirecracker() *Firecracker {
 	return nil
 }
 
+func (x *CheckpointVolumeRequest) GetQemu() *Qemu {
+	if x != nil {
+		if x, ok := x.Vmm.(*CheckpointVolumeRequest_Qemu); ok {
+			return x.Qemu
+		}
+	}
+	return nil
+}
+
+func (x *CheckpointVolumeRequest) GetNoVm() *NoVm {
+	if x != nil {
+		if x, ok := x.Vmm.(*CheckpointVolumeRequest_NoVm); ok {
+			return x.NoVm
+		}
+	}
+	return nil
+}
+
 type isCheckpointVolumeRequest_Vmm interface {
 	isCheckpointVolumeRequest_Vmm()
 }
@@ -474,19 +645,32 @@ type CheckpointVolumeRequest_Firecracker struct {
 	Firecracker *Firecracker `protobuf:"bytes,6,opt,name=firecracker,proto3,oneof"`
 }
 
+type CheckpointVolumeRequest_Qemu struct {
+	Qemu *Qemu `protobuf:"bytes,7,opt,name=qemu,proto3,oneof"`
+}
+
+type CheckpointVolumeRequest_NoVm struct {
+	NoVm *NoVm `protobuf:"bytes,8,opt,name=no_vm,json=noVm,proto3,oneof"`
+}
+
 func (*CheckpointVolumeRequest_Firecracker) isCheckpointVolumeRequest_Vmm() {}
 
+func (*CheckpointVolumeRequest_Qemu) isCheckpointVolumeRequest_Vmm() {}
+
+func (*CheckpointVolumeRequest_NoVm) isCheckpointVolumeRequest_Vmm() {}
+
 type CheckpointVolumeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	PauseUs       int64                  `protobuf:"varint,2,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"` // how long the VM was paused by this call
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot         *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	PauseUs          int64                  `protobuf:"varint,2,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                              // how long the VM was paused by this call
+	DirtyMemoryBytes int64                  `protobuf:"varint,3,opt,name=dirty_memory_bytes,json=dirtyMemoryBytes,proto3" json:"dirty_memory_bytes,omitempty"` // how much of QEMU's memory was copied during that pause
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckpointVolumeResponse) Reset() {
 	*x = CheckpointVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +682,7 @@ func (x *CheckpointVolumeResponse) String() string {
 func (*CheckpointVolumeResponse) ProtoMessage() {}
 
 func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +695,7 @@ func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointVolumeResponse) GetSnapshot() *Snapshot {
@@ -528,6 +712,95 @@ func (x *CheckpointVolumeResponse) GetPauseUs() int64 {
 	return 0
 }
 
+func (x *CheckpointVolumeResponse) GetDirtyMemoryBytes() int64 {
+	if x != nil {
+		return x.DirtyMemoryBytes
+	}
+	return 0
+}
+
+// A running QEMU that maps the volume's memory file with share=off.
+type Qemu struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Socket        string                 `protobuf:"bytes,1,opt,name=socket,proto3" json:"socket,omitempty"` // the absolute path of a QMP socket that no other program keeps open
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Qemu) Reset() {
+	*x = Qemu{}
+	mi := &file_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Qemu) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Qemu) ProtoMessage() {}
+
+func (x *Qemu) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
+func (*Qemu) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Qemu) GetSocket() string {
+	if x != nil {
+		return x.Socket
+	}
+	return ""
+}
+
+// Leaves the saved VM out, so that the snapshot is one to boot from.
+type NoVm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoVm) Reset() {
+	*x = NoVm{}
+	mi := &file_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoVm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoVm) ProtoMessage() {}
+
+func (x *NoVm) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
+func (*NoVm) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{10}
+}
+
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
 type Firecracker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +812,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +824,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +837,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -594,7 +867,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +879,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +892,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -645,7 +918,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +930,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +943,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -688,7 +961,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +973,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +986,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_proto_rawDescGZIP(), []int{14}
 }
 
 type ListVolumesResponse struct {
@@ -725,7 +998,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +1010,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1023,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -768,7 +1041,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +1053,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +1066,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_proto_rawDescGZIP(), []int{16}
 }
 
 type GetAgentStatusResponse struct {
@@ -812,7 +1085,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1097,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1110,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -918,11 +1191,13 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x93\x01\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
-	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01B\t\n" +
+	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12\x10\n" +
+	"\x03vmm\x18\x04 \x01(\tR\x03vmm\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05forceB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xce\x01\n" +
@@ -936,21 +1211,36 @@ const file_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\t\n" +
 	"\a_memory\"C\n" +
 	"\x14CreateVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xbf\x02\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"X\n" +
+	"\x12PrepareQemuRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"~\n" +
+	"\x13PrepareQemuResponse\x12\x16\n" +
+	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
+	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\x92\x03\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12H\n" +
 	"\x06labels\x18\x04 \x03(\v20.tidemark.v1.CheckpointVolumeRequest.LabelsEntryR\x06labels\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12<\n" +
-	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x1a9\n" +
+	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
+	"\x04qemu\x18\a \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemu\x12(\n" +
+	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x05\n" +
-	"\x03vmm\"h\n" +
+	"\x03vmm\"\x96\x01\n" +
 	"\x18CheckpointVolumeResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12\x19\n" +
-	"\bpause_us\x18\x02 \x01(\x03R\apauseUs\"C\n" +
+	"\bpause_us\x18\x02 \x01(\x03R\apauseUs\x12,\n" +
+	"\x12dirty_memory_bytes\x18\x03 \x01(\x03R\x10dirtyMemoryBytes\"\x1e\n" +
+	"\x04Qemu\x12\x16\n" +
+	"\x06socket\x18\x01 \x01(\tR\x06socket\"\x06\n" +
+	"\x04NoVm\"C\n" +
 	"\vFirecracker\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\tR\x06socket\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\tR\tdirectory\"8\n" +
@@ -972,11 +1262,12 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\x92\x04\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xe4\x04\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
-	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12_\n" +
+	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12P\n" +
+	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12Y\n" +
@@ -994,55 +1285,63 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                   // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),        // 1: tidemark.v1.OpenVolumeRequest
 	(*OpenVolumeResponse)(nil),       // 2: tidemark.v1.OpenVolumeResponse
 	(*CreateVolumeRequest)(nil),      // 3: tidemark.v1.CreateVolumeRequest
 	(*CreateVolumeResponse)(nil),     // 4: tidemark.v1.CreateVolumeResponse
-	(*CheckpointVolumeRequest)(nil),  // 5: tidemark.v1.CheckpointVolumeRequest
-	(*CheckpointVolumeResponse)(nil), // 6: tidemark.v1.CheckpointVolumeResponse
-	(*Firecracker)(nil),              // 7: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),       // 8: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),      // 9: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),       // 10: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),      // 11: tidemark.v1.ListVolumesResponse
-	(*GetAgentStatusRequest)(nil),    // 12: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),   // 13: tidemark.v1.GetAgentStatusResponse
-	nil,                              // 14: tidemark.v1.Volume.FilesEntry
-	nil,                              // 15: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                              // 16: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Snapshot)(nil),                 // 17: tidemark.v1.Snapshot
-	(*Problem)(nil),                  // 18: tidemark.v1.Problem
+	(*PrepareQemuRequest)(nil),       // 5: tidemark.v1.PrepareQemuRequest
+	(*PrepareQemuResponse)(nil),      // 6: tidemark.v1.PrepareQemuResponse
+	(*CheckpointVolumeRequest)(nil),  // 7: tidemark.v1.CheckpointVolumeRequest
+	(*CheckpointVolumeResponse)(nil), // 8: tidemark.v1.CheckpointVolumeResponse
+	(*Qemu)(nil),                     // 9: tidemark.v1.Qemu
+	(*NoVm)(nil),                     // 10: tidemark.v1.NoVm
+	(*Firecracker)(nil),              // 11: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),       // 12: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),      // 13: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),       // 14: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),      // 15: tidemark.v1.ListVolumesResponse
+	(*GetAgentStatusRequest)(nil),    // 16: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),   // 17: tidemark.v1.GetAgentStatusResponse
+	nil,                              // 18: tidemark.v1.Volume.FilesEntry
+	nil,                              // 19: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                              // 20: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Snapshot)(nil),                 // 21: tidemark.v1.Snapshot
+	(*Problem)(nil),                  // 22: tidemark.v1.Problem
 }
 var file_agent_proto_depIdxs = []int32{
-	14, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	18, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
 	0,  // 1: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	15, // 2: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	19, // 2: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 3: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	16, // 4: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	7,  // 5: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	17, // 6: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	0,  // 7: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	18, // 8: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	1,  // 9: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 10: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 11: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	8,  // 12: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	10, // 13: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	12, // 14: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 15: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 16: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 17: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	9,  // 18: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	11, // 19: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	13, // 20: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 4: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	11, // 5: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	9,  // 6: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	10, // 7: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	21, // 8: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	0,  // 9: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	22, // 10: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	1,  // 11: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 12: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 13: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	7,  // 14: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	12, // 15: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	14, // 16: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	16, // 17: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 18: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 19: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 20: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	8,  // 21: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	13, // 22: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	15, // 23: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	17, // 24: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1054,8 +1353,10 @@ func file_agent_proto_init() {
 	file_repository_proto_init()
 	file_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	file_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_agent_proto_msgTypes[5].OneofWrappers = []any{
+	file_agent_proto_msgTypes[7].OneofWrappers = []any{
 		(*CheckpointVolumeRequest_Firecracker)(nil),
+		(*CheckpointVolumeRequest_Qemu)(nil),
+		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1063,7 +1364,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
 	AlreadyExists    Reason = "already_exists" // only from a host's agent
+	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	Unauthenticated  Reason = "unauthenticated"
@@ -47,6 +48,7 @@ var codes = map[Reason]connect.Code{
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,
 	AlreadyExists:    connect.CodeAlreadyExists,
+	DoesNotFit:       connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
 	Unauthenticated:  connect.CodeUnauthenticated,

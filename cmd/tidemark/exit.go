@@ -30,7 +30,7 @@ var exitCodes = []struct {
 	{2, "the command line or the request is wrong", []error{errUsage, api.InvalidArgument, api.TokenMismatch}},
 	{3, "it does not exist, or was deleted", []error{api.NotFound, api.SnapshotDeleted, client.ErrDeleted}},
 	{4, "refused, and asking again will not help", []error{
-		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists,
+		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists, api.DoesNotFit,
 		client.ErrReleased,
 		layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, errReplaced,
 	}},

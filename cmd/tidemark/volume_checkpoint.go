@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -21,12 +22,25 @@ lost: the next one has the same changes.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
+	qmp := flags.String("qmp", "", "capture the QEMU at this `socket`; one that \"volume qemu\" has started is captured anyway")
+	noVM := flags.Bool("no-vm", false, "leave the VM out, so that the snapshot is one to boot from")
+	cmd.MarkFlagsMutuallyExclusive("qmp", "no-vm")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		req.Name = args[0]
+		if *qmp != "" {
+			socket, err := filepath.Abs(*qmp)
+			if err != nil {
+				return err
+			}
+			req.Vmm = &api.CheckpointVolumeRequest_Qemu{Qemu: &api.Qemu{Socket: socket}}
+		}
+		if *noVM {
+			req.Vmm = &api.CheckpointVolumeRequest_NoVm{NoVm: &api.NoVm{}}
+		}
 		resp, err := a.CheckpointVolume(ctx, req)
 		if err != nil {
 			return err

@@ -23,8 +23,10 @@ checkpoint's memory. To write to it like any other file, give --memory "".`,
 		Args: cobra.ExactArgs(2),
 	}
 	memory := namesMemory(cmd)
+	vmm := cmd.Flags().String("vmm", "", "refuse a VM that was not saved by this release of a VMM, given as `NAME/VERSION`")
+	force := cmd.Flags().Bool("force", false, "open it even if its VM does not fit this host's CPU")
 	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
-		resp, err := a.OpenVolume(ctx, &api.OpenVolumeRequest{Name: args[0], Snapshot: args[1], Memory: memory()})
+		resp, err := a.OpenVolume(ctx, &api.OpenVolumeRequest{Name: args[0], Snapshot: args[1], Memory: memory(), Vmm: *vmm, Force: *force})
 		if err != nil {
 			return err
 		}

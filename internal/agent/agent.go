@@ -150,6 +150,10 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	err = a.resumeInterrupted(background)
+	if err != nil {
+		return err
+	}
 	close(a.ready)
 	return nil
 }

@@ -3,9 +3,9 @@ package agent
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -26,7 +26,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if a.life.Ended() != nil {
 		return nil, volume.ErrFenced
 	}
-	checkpoint, pause, err := a.capture(ctx, v, req)
+	checkpoint, stats, err := a.capture(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
@@ -35,21 +35,24 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
-	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: pause.Microseconds()}, nil
+	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: stats.Pause.Microseconds(), DirtyMemoryBytes: stats.DirtyBytes}, nil
 }
 
 // capture fixes what a checkpoint will have, and returns for how long that paused
 // the VM. A volume has one capture at a time, though uploads may overlap them.
-func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, time.Duration, error) {
+func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, vmm.Stats, error) {
 	unlock, err := a.locks.lock(ctx, fmt.Sprint("capture/", v.ID()))
 	if err != nil {
-		return nil, 0, err
+		return nil, vmm.Stats{}, err
 	}
 	defer unlock()
 	switch req.Vmm.(type) {
 	case nil:
-		checkpoint, err := v.Freeze()
-		return checkpoint, 0, err
+		return a.captureUnnamed(ctx, v)
+	case *api.CheckpointVolumeRequest_Qemu:
+		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket())
+	case *api.CheckpointVolumeRequest_NoVm:
+		return captureWithoutVM(v)
 	}
-	return nil, 0, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
+	return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -29,6 +30,10 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
 		return a.manager.Open(ctx, req.Name, req.Snapshot, o)
 	})
+	if err != nil {
+		return nil, err
+	}
+	err = a.refuseMisfit(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
@@ -142,6 +147,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	err := v.Close(ctx)
 	if err == nil {
 		a.requests.forget(v.Name())
+		err = os.RemoveAll(a.qemuDir(v))
 	}
 	return err
 }

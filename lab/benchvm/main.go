@@ -106,6 +106,7 @@ func choose(names []string) ([]scenario, error) {
 	return chosen, nil
 }
 
+// cores returns a list for taskset, which ignores those that the machine lacks.
 func cores(first, count int) string {
 	return fmt.Sprintf("%d-%d", first, first+count-1)
 }

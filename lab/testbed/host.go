@@ -48,7 +48,7 @@ func (t *Testbed) NewHost(ctx context.Context) (*Host, error) {
 		return nil, err
 	}
 	defer log.Close()
-	line := []string{t.Binary, "agent", "--mount", h.Mount, "--state", h.state, "--name", filepath.Base(dir)}
+	line := []string{t.Binary, "agent", "--mount", h.Mount, "--state", h.state, "--host", filepath.Base(dir)}
 	h.agent = t.Command(context.WithoutCancel(ctx), slices.Concat(line, t.AgentFlags)...)
 	h.agent.Stdout = log
 	h.agent.Stderr = log

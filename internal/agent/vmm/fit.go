@@ -60,17 +60,17 @@ func Describe(vmm string) (Description, error) {
 	return Description{VMM: strings.ToLower(name), Version: version, CPU: cpu}, nil
 }
 
-// DescribeQEMU asks a QEMU program for its version.
-func DescribeQEMU(ctx context.Context, program string) (Description, error) {
+// QEMUVersion asks a QEMU program for its version.
+func QEMUVersion(ctx context.Context, program string) (string, error) {
 	output, err := exec.CommandContext(ctx, program, "-version").Output()
 	if err != nil {
-		return Description{}, fmt.Errorf("%s -version: %w", program, err)
+		return "", fmt.Errorf("%s -version: %w", program, err)
 	}
 	match := regexp.MustCompile(`QEMU emulator version ([0-9.]+)`).FindSubmatch(output)
 	if match == nil {
-		return Description{}, fmt.Errorf("%s does not say that it is QEMU", program)
+		return "", fmt.Errorf("%s does not say that it is QEMU", program)
 	}
-	return Describe(QEMU + "/" + string(match[1]))
+	return string(match[1]), nil
 }
 
 // release returns the first two numbers of a version, or "" if it has none.

@@ -25,26 +25,18 @@ type mapping struct {
 	withoutScan bool
 }
 
-// A fileID tells files apart, whatever paths they have in the VMM's mount namespace.
-type fileID struct{ device, inode uint64 }
-
-// identify does not ask a FUSE server, which may be this process.
-func identify(path string) (fileID, int64, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_SIZE, &stat)
-	if err != nil {
-		return fileID{}, 0, &os.PathError{Op: "stat", Path: path, Err: err}
-	}
-	return fileID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, int64(stat.Size), nil
+// Files tells a volume's files from all others by their inodes. Paths would not do:
+// a VMM may have a mount namespace of its own, and the agent must never look at its own mount.
+type Files struct {
+	Device     uint64 // of the mount
+	Memory     uint64 // the inode of the mapped memory file
+	MemorySize int64
+	Others     []uint64
 }
 
-// findMapping requires that the process maps the whole file, privately and in
+// findMapping requires that the process maps the whole memory file, privately and in
 // one piece. The kernel may have split that piece into several areas.
-func findMapping(pid int, memoryFile string) (*mapping, error) {
-	id, size, err := identify(memoryFile)
-	if err != nil {
-		return nil, err
-	}
+func findMapping(pid int, files Files) (*mapping, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return nil, err
@@ -55,22 +47,22 @@ func findMapping(pid int, memoryFile string) (*mapping, error) {
 	}
 	m := &mapping{pid: pid}
 	for _, area := range areas {
-		if (fileID{area.Dev, area.Inode}) != id {
+		if area.Dev != files.Device || area.Inode != files.Memory {
 			continue
 		}
 		if area.Perms.Shared {
-			return nil, fmt.Errorf("process %d maps %s as shared memory; QEMU needs share=off", pid, memoryFile)
+			return nil, fmt.Errorf("process %d maps the memory file as shared memory; QEMU needs share=off", pid)
 		}
 		if m.size == 0 {
 			m.start = int64(area.StartAddr)
 		}
 		if area.Offset != m.size || int64(area.StartAddr) != m.start+m.size {
-			return nil, fmt.Errorf("process %d does not map %s in one piece", pid, memoryFile)
+			return nil, fmt.Errorf("process %d does not map the memory file in one piece", pid)
 		}
 		m.size += int64(area.EndAddr - area.StartAddr)
 	}
-	if m.size != size || size == 0 {
-		return nil, fmt.Errorf("process %d maps %d of the %d bytes of %s; does it run on this volume?", pid, m.size, size, memoryFile)
+	if m.size != files.MemorySize || m.size == 0 {
+		return nil, fmt.Errorf("process %d maps %d of the memory file's %d bytes; does it run on this volume?", pid, m.size, files.MemorySize)
 	}
 	m.pagemap, err = os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
 	if err != nil {
@@ -98,8 +90,8 @@ var (
 )
 
 // TouchedPages returns the numbers of the 4 KiB pages of a memory file that are in a VMM's page tables, in order.
-func TouchedPages(pid int, memoryFile string) ([]uint32, error) {
-	m, err := findMapping(pid, memoryFile)
+func TouchedPages(pid int, files Files) ([]uint32, error) {
+	m, err := findMapping(pid, files)
 	if err != nil {
 		return nil, err
 	}

@@ -128,5 +128,6 @@ func (i Interruption) Resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(i.path)
+	// A capture that had the monitor before us may have removed the note.
+	return os.RemoveAll(i.path)
 }

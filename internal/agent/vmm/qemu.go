@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -16,8 +18,7 @@ import (
 // QEMUOptions say where a volume's QEMU is.
 type QEMUOptions struct {
 	QMP     string // the socket of a monitor that nobody else keeps open
-	Dir     string // the volume's directory in the mount
-	Memory  string // the name of its memory file
+	Files   Files
 	WorkDir string // a local directory for captured pages, which must outlive the agent's process
 }
 
@@ -27,6 +28,9 @@ type Stats struct {
 	Pause      time.Duration // from before "stop" until the answer to "cont"
 	DirtyBytes int64         // all that the VM has written to its memory since it was started
 }
+
+// ErrNotRunning is the error of a capture whose socket has no QEMU behind it.
+var ErrNotRunning = errors.New("no QEMU is running")
 
 // monitorTimeout bounds the wait for a monitor that another program is using.
 const monitorTimeout = 30 * time.Second
@@ -84,6 +88,9 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
 	defer cancel()
 	c.monitor, err = qmp.Dial(ctx, c.options.QMP)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) {
+		return fmt.Errorf("%w at %s", ErrNotRunning, c.options.QMP)
+	}
 	if err != nil {
 		return fmt.Errorf("connecting to QEMU: %w", err)
 	}
@@ -91,11 +98,11 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.mapping, err = findMapping(pid, filepath.Join(c.options.Dir, c.options.Memory))
+	c.mapping, err = findMapping(pid, c.options.Files)
 	if err != nil {
 		return err
 	}
-	err = checkDisks(pid, c.options)
+	err = checkDisks(pid, c.options.Files)
 	if err != nil {
 		return err
 	}
@@ -146,12 +153,12 @@ func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
 	if err != nil {
 		return err
 	}
-	err = c.checkpoint.Add(c.options.Memory, c.pages.extents, c.pages)
+	err = c.checkpoint.Add(image.Name(), c.pages.extents, c.pages)
 	if err != nil {
 		return err
 	}
 	reverted := before.without(c.dirty)
-	err = c.checkpoint.Add(c.options.Memory, reverted.extents(), imageReader{ctx, image})
+	err = c.checkpoint.Add(image.Name(), reverted.extents(), imageReader{ctx, image})
 	if err != nil {
 		return err
 	}
@@ -210,36 +217,27 @@ func describeRunning(monitor *qmp.Monitor) (Description, error) {
 
 // checkDisks refuses a VM that runs on another volume. Forks map one memory
 // file, so the mapping does not tell, and one fork's memory with another's disk is corrupt.
-func checkDisks(pid int, o QEMUOptions) error {
-	memory, _, err := identify(filepath.Join(o.Dir, o.Memory))
+func checkDisks(pid int, files Files) error {
+	dir := fmt.Sprintf("/proc/%d/fd", pid)
+	descriptors, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
-	own, err := identifyAll(o.Dir)
-	if err != nil {
-		return err
+	usesOthers := false
+	for _, descriptor := range descriptors {
+		// With this flag, the kernel asks no FUSE server. An error means that the file was just closed.
+		var stat unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, filepath.Join(dir, descriptor.Name()), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+		if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != files.Device || stat.Ino == files.Memory {
+			continue
+		}
+		if slices.Contains(files.Others, stat.Ino) {
+			return nil
+		}
+		usesOthers = true
 	}
-	open, err := identifyAll(fmt.Sprintf("/proc/%d/fd", pid))
-	if err != nil {
-		return err
-	}
-	open = slices.DeleteFunc(open, func(id fileID) bool { return id.device != memory.device || id == memory })
-	usesOwn := slices.ContainsFunc(open, func(id fileID) bool { return slices.Contains(own, id) })
-	if len(open) > 0 && !usesOwn {
-		return fmt.Errorf("the QEMU at %s has the disks of another volume, and none in %s", o.QMP, o.Dir)
+	if usesOthers {
+		return fmt.Errorf("process %d has the disks of another volume, and none of this one", pid)
 	}
 	return nil
-}
-
-// identifyAll leaves out the entries of a directory that go away meanwhile.
-func identifyAll(dir string) ([]fileID, error) {
-	entries, err := os.ReadDir(dir)
-	var ids []fileID
-	for _, entry := range entries {
-		id, _, err := identify(filepath.Join(dir, entry.Name()))
-		if err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
 }

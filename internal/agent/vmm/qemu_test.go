@@ -176,17 +176,16 @@ func TestAVMThatDoesNotRunOnTheVolumeIsRefused(t *testing.T) {
 	}
 
 	s := startStandIn(t, h, base)
-	memory := filepath.Join(s.options.Dir, "memory")
-	s.options.Dir = copyOut(t, h.open(t, base)).Dir
+	memory := s.options.Files.Memory
+	s.options.Files = copyOut(t, h.open(t, base)).Files
 	requireRefusal(s, "does it run on this volume?")
 
 	// Forks have one memory file, and a disk each.
-	must(t, os.Remove(filepath.Join(s.options.Dir, "memory")))
-	must(t, os.Link(memory, filepath.Join(s.options.Dir, "memory")))
+	s.options.Files.Memory = memory
 	requireRefusal(s, "the disks of another volume")
 
 	s = startStandIn(t, h, base)
-	mapFile(t, filepath.Join(s.options.Dir, "memory"), unix.MAP_SHARED)
+	mapFile(t, filepath.Join(s.options.WorkDir, "memory"), unix.MAP_SHARED)
 	requireRefusal(s, "share=off")
 }
 
@@ -204,7 +203,8 @@ func TestOldKernelsFindTheSamePages(t *testing.T) {
 	// This splits the mapping into three areas.
 	must(t, unix.Madvise(memory[100*pageSize:200*pageSize], unix.MADV_RANDOM))
 
-	m, err := findMapping(os.Getpid(), path)
+	files := filesIn(t, filepath.Dir(path))
+	m, err := findMapping(os.Getpid(), files)
 	must(t, err)
 	defer m.close()
 	for _, m.withoutScan = range []bool{false, true} {
@@ -216,7 +216,7 @@ func TestOldKernelsFindTheSamePages(t *testing.T) {
 			t.Errorf("without the scan (%v), %d bytes are dirty, and not %d", m.withoutScan, got.bytes(), len(want)*pageSize)
 		}
 	}
-	all, err := TouchedPages(os.Getpid(), path)
+	all, err := TouchedPages(os.Getpid(), files)
 	must(t, err)
 	if !slices.Contains(all, uint32(want[len(want)-1]-1)) {
 		t.Error("a page that was read does not count as touched")
@@ -252,10 +252,10 @@ func startQEMU(t *testing.T, o QEMUOptions, resume bool, more ...string) *qmp.Mo
 	if err != nil || runtime.GOARCH != "amd64" {
 		t.Skip("this needs", program)
 	}
-	launch := Launch{Memory: filepath.Join(o.Dir, o.Memory), MemorySize: 16 << 20, QMP: o.QMP}
+	launch := Launch{Memory: filepath.Join(o.WorkDir, "memory"), MemorySize: 16 << 20, QMP: o.QMP}
 	cmd := exec.CommandContext(t.Context(), program, "-accel", "tcg", "-nodefaults", "-display", "none", "-qmp", "unix:"+o.QMP+"2,server=on,wait=off")
 	if resume {
-		launch.State = filepath.Join(o.Dir, StateFile)
+		launch.State = filepath.Join(o.WorkDir, StateFile)
 		state, err := os.Open(launch.State)
 		must(t, err)
 		defer state.Close()
@@ -326,10 +326,10 @@ func TestRealQEMUResumesWhereItStopped(t *testing.T) {
 
 			saved, err := Recorded(t.Context(), fork)
 			must(t, err)
-			here, err := DescribeQEMU(t.Context(), "qemu-system-x86_64")
+			version, err := QEMUVersion(t.Context(), "qemu-system-x86_64")
 			must(t, err)
-			if saved == nil || !saved.Emulated || saved.Version != here.Version {
-				t.Errorf("the snapshot records %+v, and QEMU is %s", saved, here.Version)
+			if saved == nil || !saved.Emulated || saved.Version != version {
+				t.Errorf("the snapshot records %+v, and QEMU is %s", saved, version)
 			}
 		})
 	}

@@ -94,7 +94,7 @@ func (h *host) read(t *testing.T, snapshot, file string) []byte {
 	return data
 }
 
-// copyOut puts a volume's files into a plain directory, which stands for the mount.
+// copyOut puts a volume's files into a plain directory, which stands for the mount, and is the WorkDir too.
 func copyOut(t *testing.T, v *volume.Volume) QEMUOptions {
 	dir := t.TempDir()
 	for _, file := range v.Files() {
@@ -106,7 +106,14 @@ func copyOut(t *testing.T, v *volume.Volume) QEMUOptions {
 	sockets, err := os.MkdirTemp("", "qmp")
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(sockets) })
-	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Dir: dir, Memory: "memory", WorkDir: t.TempDir()}
+	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Files: filesIn(t, dir), WorkDir: dir}
+}
+
+func filesIn(t *testing.T, dir string) Files {
+	var memory, disk unix.Stat_t
+	must(t, unix.Stat(filepath.Join(dir, "memory"), &memory))
+	_ = unix.Stat(filepath.Join(dir, "disk"), &disk) // there may be none
+	return Files{Device: memory.Dev, Memory: memory.Ino, MemorySize: memory.Size, Others: []uint64{disk.Ino}}
 }
 
 // A standIn maps a memory file as QEMU does, in the test's own process, and
@@ -126,8 +133,8 @@ type standIn struct {
 func startStandIn(t *testing.T, h *host, snapshot string) *standIn {
 	v := h.open(t, snapshot)
 	s := &standIn{host: h, volume: v.Name(), options: copyOut(t, v)}
-	s.memory = mapFile(t, filepath.Join(s.options.Dir, "memory"), unix.MAP_PRIVATE)
-	disk, err := os.Open(filepath.Join(s.options.Dir, "disk"))
+	s.memory = mapFile(t, filepath.Join(s.options.WorkDir, "memory"), unix.MAP_PRIVATE)
+	disk, err := os.Open(filepath.Join(s.options.WorkDir, "disk"))
 	must(t, err)
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: s.options.QMP})
 	must(t, err)
@@ -164,9 +171,11 @@ func (s *standIn) serve(conn *net.UnixConn) {
 	message := make([]byte, 4096)
 	control := make([]byte, unix.CmsgSpace(4))
 	var passed *os.File
+	// QEMU sends a new connection the answer that its last one did not wait for.
+	_, _ = conn.Write([]byte(`{"return": {}, "id": "earlier"}`))
 	for {
 		n, controlSize, _, _, err := conn.ReadMsgUnix(message, control)
-		var request struct{ Execute string }
+		var request struct{ Execute, ID string }
 		if err != nil || json.Unmarshal(message[:n], &request) != nil {
 			return
 		}
@@ -181,6 +190,7 @@ func (s *standIn) serve(conn *net.UnixConn) {
 		if err != nil {
 			reply = map[string]any{"error": map[string]string{"desc": err.Error()}}
 		}
+		reply["id"] = request.ID
 		_ = json.NewEncoder(conn).Encode(reply) // the next read fails too
 	}
 }

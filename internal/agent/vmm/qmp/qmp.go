@@ -3,7 +3,9 @@ package qmp
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -96,16 +98,18 @@ func (m *Monitor) Status() (string, error) {
 }
 
 func (m *Monitor) run(command string, arguments Arguments, rights []byte, result any) error {
+	id := rand.Text()
 	request, err := json.Marshal(struct {
 		Execute   string    `json:"execute"`
 		Arguments Arguments `json:"arguments,omitempty"`
-	}{command, arguments})
+		ID        string    `json:"id"`
+	}{command, arguments, id})
 	if err != nil {
 		return err
 	}
 	_, _, err = m.conn.WriteMsgUnix(request, rights, nil)
 	if err == nil {
-		err = m.awaitReply(result)
+		err = m.awaitReply(id, result)
 	}
 	if err != nil {
 		return fmt.Errorf("QEMU's %s: %w", command, err)
@@ -113,9 +117,10 @@ func (m *Monitor) run(command string, arguments Arguments, rights []byte, result
 	return nil
 }
 
-func (m *Monitor) awaitReply(result any) error {
+func (m *Monitor) awaitReply(id string, result any) error {
 	for {
 		var reply struct {
+			ID     any
 			Return json.RawMessage
 			Error  *struct{ Desc string }
 		}
@@ -123,10 +128,10 @@ func (m *Monitor) awaitReply(result any) error {
 		switch {
 		case err != nil:
 			return err
+		case reply.ID != id:
+			// This is the greeting, an event, or the answer to a caller that died before it came.
 		case reply.Error != nil:
-			return fmt.Errorf("%s", reply.Error.Desc)
-		case reply.Return == nil:
-			// This is the greeting or an event.
+			return errors.New(reply.Error.Desc)
 		case result == nil:
 			return nil
 		default:

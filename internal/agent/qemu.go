@@ -1,0 +1,203 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// qemuWorkDir has captured pages, notes of paused VMs, and a qemuDir for some volumes.
+func (a *agent) qemuWorkDir() string { return filepath.Join(a.State, "qemu") }
+
+// qemuDir exists once a volume has been prepared for QEMU. Unlike the socket in it, it outlives QEMU.
+func (a *agent) qemuDir(v *volume.Volume) string {
+	return filepath.Join(a.qemuWorkDir(), fmt.Sprint(v.ID()))
+}
+
+func (a *agent) qemuSocket(v *volume.Volume) string { return filepath.Join(a.qemuDir(v), "qmp") }
+
+func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
+	unlock, err := a.lockName(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	v := a.manager.Volume(req.Name)
+	if v == nil {
+		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	}
+	image := v.Mapped()
+	if image == nil {
+		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
+	}
+	// A second QEMU would take the socket away from the first before it failed.
+	conn, err := net.Dial("unix", a.qemuSocket(v))
+	if err == nil {
+		_ = conn.Close()
+	}
+	if err == nil || errors.Is(err, unix.EAGAIN) {
+		return nil, api.Errorf(api.AlreadyExists, "QEMU is running on volume %s; for another VM, open another volume", req.Name)
+	}
+	resp := &api.PrepareQemuResponse{
+		Memory:      filepath.Join(a.path(v), image.Name()),
+		MemoryBytes: image.Size(),
+		Socket:      a.qemuSocket(v),
+	}
+	if v.File(vmm.StateFile) != nil {
+		resp.State = filepath.Join(a.path(v), vmm.StateFile)
+		if !isAsOpened(v) {
+			return nil, api.Errorf(api.DoesNotFit,
+				"volume %s has changed since it was opened, so its memory no longer matches its disks; open its last snapshot again", req.Name)
+		}
+		err = checkFit(ctx, v, vmm.QEMU+"/"+req.Version, req.Force)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
+}
+
+// isAsOpened reports whether a volume's files still belong with its mapped memory, which never changes.
+func isAsOpened(v *volume.Volume) bool {
+	status := v.Status()
+	return v.Mapped() != nil && status.DirtyBytes == 0 && status.Head == v.Mapped().Head()
+}
+
+// checkFit refuses a volume whose saved VM does not fit this host, or the VMM if one is named.
+func checkFit(ctx context.Context, v *volume.Volume, name string, force bool) error {
+	here, err := vmm.Describe(name)
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "%v", err)
+	}
+	if force {
+		return nil
+	}
+	saved, err := vmm.Recorded(ctx, v)
+	if err != nil || saved == nil {
+		return err
+	}
+	err = vmm.Check(*saved, here)
+	if err != nil {
+		return api.Errorf(api.DoesNotFit, "%v", err)
+	}
+	return nil
+}
+
+// refuseMisfit closes a volume that has just been opened, if its VM cannot be resumed here.
+func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.OpenVolumeRequest) error {
+	// The request may be a late repeat, and the volume in use.
+	if !isAsOpened(v) {
+		return nil
+	}
+	misfit := checkFit(ctx, v, req.Vmm, req.Force)
+	if _, isRefusal := api.StatedReason(misfit); !isRefusal {
+		return misfit
+	}
+	_, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID()})
+	if err != nil {
+		return err
+	}
+	return misfit
+}
+
+// captureUnnamed is the capture of a request that names no VMM.
+func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
+	_, err := os.Stat(a.qemuDir(v))
+	if err == nil {
+		return a.captureQEMU(ctx, v, a.qemuSocket(v))
+	}
+	if v.File(vmm.DescriptionFile) != nil {
+		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument,
+			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
+	}
+	checkpoint, err := v.Freeze()
+	return checkpoint, vmm.Stats{}, err
+}
+
+func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string) (*volume.Checkpoint, vmm.Stats, error) {
+	if v.Mapped() == nil || !filepath.IsAbs(socket) {
+		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "capturing QEMU takes a volume with a memory file, and the absolute path of a socket")
+	}
+	files, err := a.filesOf(v)
+	if err != nil {
+		return nil, vmm.Stats{}, err
+	}
+	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{QMP: socket, Files: files, WorkDir: a.qemuWorkDir()})
+	if errors.Is(err, vmm.ErrNotRunning) {
+		return nil, vmm.Stats{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
+	}
+	return checkpoint, stats, err
+}
+
+// captureWithoutVM takes the disks alone. The memory stays, but means nothing without the state.
+func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
+	checkpoint, err := v.Freeze()
+	if err != nil {
+		return nil, vmm.Stats{}, err
+	}
+	err = errors.Join(checkpoint.RemoveFile(vmm.StateFile), checkpoint.RemoveFile(vmm.DescriptionFile))
+	if err != nil {
+		checkpoint.Discard()
+		return nil, vmm.Stats{}, err
+	}
+	return checkpoint, vmm.Stats{}, nil
+}
+
+// filesOf says how to recognise the files of a volume that has a memory file in another process.
+func (a *agent) filesOf(v *volume.Volume) (vmm.Files, error) {
+	files := vmm.Files{Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: volumefs.FileInodes(v)}
+	mounts, err := procfs.GetMounts()
+	if err != nil {
+		return files, err
+	}
+	for _, mount := range mounts {
+		if mount.FSType == fusedev.Type && strings.ReplaceAll(mount.MountPoint, `\040`, " ") == a.Mount {
+			var major, minor uint32
+			_, err = fmt.Sscanf(mount.MajorMinorVer, "%d:%d", &major, &minor)
+			files.Device = unix.Mkdev(major, minor)
+		}
+	}
+	if files.Device == 0 {
+		return files, errors.Join(fmt.Errorf("%s is not mounted", a.Mount), err)
+	}
+	return files, nil
+}
+
+// resumeInterrupted lets the VMs go on that an earlier server had stopped when it died.
+func (a *agent) resumeInterrupted(ctx context.Context) error {
+	err := os.MkdirAll(a.qemuWorkDir(), 0o700)
+	if err != nil {
+		return err
+	}
+	interruptions, err := vmm.Interruptions(a.qemuWorkDir())
+	for _, interruption := range interruptions {
+		go func() {
+			for delay := 10 * time.Millisecond; ; delay = min(2*delay, time.Minute) {
+				err := interruption.Resume(ctx)
+				if err == nil {
+					return
+				}
+				a.Log.Error("cannot resume a VM that was paused for a checkpoint", "error", err)
+				if !clock.Sleep(ctx, delay) {
+					return
+				}
+			}
+		}()
+	}
+	return err
+}
