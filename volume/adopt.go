@@ -48,6 +48,9 @@ func (m *Manager) adopt(journal string) error {
 		if v.next != nil {
 			v.finishInBackground()
 		}
+		if v.base != nil && v.base.depth() > 0 {
+			v.base.connect()
+		}
 	}
 	return nil
 }

@@ -76,6 +76,14 @@ func (c *chain) endHold(ctx context.Context) error {
 	return nil
 }
 
+// connect gets a hold to read from before any read needs one. That replaces a hold
+// which is lost, and lets reads go on through an outage of the catalog.
+func (c *chain) connect() {
+	c.holds.tasks.start(func() {
+		_, _ = c.reader(c.holds.tasks.ctx, nil) // a read will try again, and report the error
+	})
+}
+
 // reader returns a hold to read from, other than one that the caller has found
 // ended. A hold that an operator or a restore of the catalog has taken away is
 // replaced, which works as long as the layers are there and the host is not fenced.
@@ -201,5 +209,5 @@ func (c *chain) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 	if err != nil {
 		return err
 	}
-	return opened.ReadAt(ctx, name, p, offset)
+	return opened.ReadAndKeep(ctx, name, p, offset)
 }

@@ -205,6 +205,27 @@ func (c *Checkpoint) end() bool {
 func (c *Checkpoint) letNextGo() {
 	go func() {
 		_ = await(c.v.ctx, c.previous) // once the volume is closed, order no longer matters
+		c.v.foldThrough(c.generation)
 		close(c.done)
 	}()
+}
+
+// foldThrough makes one generation of those that failed checkpoints have left.
+func (v *Volume) foldThrough(generation uint64) {
+	if !v.m.tasks.begin() {
+		return
+	}
+	defer v.m.tasks.end()
+	if v.publishing.take(v.ctx) != nil {
+		return
+	}
+	defer v.publishing.give()
+	// Those of a checkpoint that may yet be published must stay apart from later ones.
+	taken := v.record.Base.Generation
+	if v.next != nil {
+		taken = v.next.generation
+	}
+	if generation > taken {
+		_ = v.overlay.Fold(v.ctx, taken+1, generation) // it only saves space
+	}
 }

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -331,4 +332,26 @@ func (s *storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		}{io.LimitReader(resp.Body, resp.ContentLength/2), resp.Body}
 	}
 	return resp, nil
+}
+
+func noise(n int) []byte {
+	data := make([]byte, n)
+	_, _ = cryptorand.Read(data) // it never fails
+	return data
+}
+
+func create(t testing.TB, h *host, name string, sizes map[string]int64) *volume.Volume {
+	t.Helper()
+	v, err := h.Create(h.ctx(), name, sizes, volume.OpenOptions{Memory: "memory"})
+	must(t, err)
+	return v
+}
+
+func publish(t testing.TB, h *host, v *volume.Volume) *api.Snapshot {
+	t.Helper()
+	checkpoint, err := v.Freeze()
+	must(t, err)
+	snapshot, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{})
+	must(t, err)
+	return snapshot
 }

@@ -76,6 +76,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	for owner, c := range adopted {
 		if !found[owner] {
 			c.inherit(client.Kept{Lost: true})
+			c.connect()
 		}
 	}
 }

@@ -52,15 +52,25 @@ func (i *Image) ReadAt(ctx context.Context, p []byte, offset int64) (int, error)
 		return 0, fmt.Errorf("%w: a negative offset", syscall.EINVAL)
 	}
 	n := int(max(0, min(int64(len(p)), i.size-offset)))
-	if n == 0 || i.chain.depth() == 0 {
-		clear(p[:n])
-	} else if err := i.chain.ReadAt(ctx, i.file, p[:n], offset); err != nil {
+	if err := i.fill(ctx, p[:n], offset); err != nil {
 		return 0, err
 	}
 	if n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
+}
+
+func (i *Image) fill(ctx context.Context, p []byte, offset int64) error {
+	opened, err := i.chain.open(ctx)
+	if err != nil {
+		return err
+	}
+	if opened == nil || len(p) == 0 {
+		clear(p)
+		return nil
+	}
+	return opened.ReadAt(ctx, i.file, p, offset)
 }
 
 // Retain keeps the Image and its hold until Release, even if its volumes are

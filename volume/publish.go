@@ -128,9 +128,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	v.mu.Unlock()
 	v.next = nil
 	old.Release()
-
-	// Getting the URLs now lets reads go on through an outage of the catalog.
-	v.m.tasks.start(func() { _, _ = next.chain.reader(v.ctx, nil) })
+	next.chain.connect()
 	return nil
 }
 

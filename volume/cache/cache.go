@@ -61,6 +61,7 @@ type Cache struct {
 	disk    *disk
 	fetcher *fetcher
 	decoded *chunkCache
+	ring    *ring
 	indexes *layer.IndexPool
 
 	readingAhead chan struct{} // has an element for each read-ahead that is under way
@@ -89,6 +90,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	c.options = o
 	c.fetcher = newFetcher(c.disk, fetchedBytes, !o.NoHedging)
 	c.decoded = newChunkCache(o.MemoryBytes - fetchedBytes)
+	c.ring = newRing(c.disk)
 	c.indexes = layer.NewIndexPool(cmp.Or(o.IndexBytes, layer.DefaultIndexBudget))
 	return c, nil
 }
@@ -97,6 +99,7 @@ func Open(dir string, o Options) (*Cache, error) {
 // fs.ErrClosed. It releases no hold.
 func (c *Cache) Close() error {
 	c.fetcher.close()
+	c.ring.close()
 	return nil
 }
 

@@ -53,6 +53,7 @@ type disk struct {
 	used      int64 // as of the last scan, and what this process has added since
 	sinceScan int64 // what this process has added
 	writing   int64 // what has been given room, and may not be in the files yet
+	unlisted  int64 // the size of the ring, which a scan does not see
 
 	mu       sync.Mutex
 	lastUsed int64

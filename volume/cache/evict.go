@@ -52,6 +52,18 @@ func (d *disk) reserve(size int64) error {
 	return nil
 }
 
+// reserveUnlisted makes room, for as long as the process lives, for a file that has no name.
+func (d *disk) reserveUnlisted(size int64) error {
+	err := d.reserve(size)
+	d.space.Lock()
+	defer d.space.Unlock()
+	d.writing -= size
+	if err == nil {
+		d.unlisted += size
+	}
+	return err
+}
+
 // finishWrite returns about how many bytes the directory has.
 func (d *disk) finishWrite(size int64) int64 {
 	d.space.Lock()
@@ -92,7 +104,7 @@ func (d *disk) scan() ([]segmentFile, error) {
 	}
 	d.scanned = true
 	d.sinceScan = 0
-	d.used = d.writing
+	d.used = d.writing + d.unlisted
 	var files []segmentFile
 	for _, entry := range entries {
 		info, err := entry.Info()

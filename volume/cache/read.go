@@ -24,17 +24,29 @@ const (
 // ReadAt fills p with verified bytes of a file. The range must lie within the
 // file. Errors are not cached, so a read that failed may be tried again.
 func (c *Chain) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	return c.read(ctx, name, batch{p: p, offset: offset})
+}
+
+// ReadAndKeep is ReadAt for a file that no page cache stands in front of, such as
+// a disk that is served by direct I/O. It keeps what it decodes on the local disk,
+// so that reading it again costs about as much as reading a local file.
+func (c *Chain) ReadAndKeep(ctx context.Context, name string, p []byte, offset int64) error {
+	return c.read(ctx, name, batch{p: p, offset: offset, ring: c.cache.ring})
+}
+
+func (c *Chain) read(ctx context.Context, name string, b batch) error {
 	f, err := c.find(name)
 	if err != nil {
 		return err
 	}
-	length := int64(len(p))
+	offset := b.offset
+	length := int64(len(b.p))
 	switch {
 	case offset < 0 || offset > f.image.Size-length:
 		err = io.ErrUnexpectedEOF
 	case length > 0:
 		c.readAhead(f, offset, length)
-		err = c.fill(ctx, f.image, p, offset)
+		err = c.fill(ctx, f.image, b)
 	}
 	if err != nil {
 		return fmt.Errorf("reading %s at byte %d: %w", name, offset, err)
@@ -46,16 +58,19 @@ func (c *Chain) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 type batch struct {
 	p      []byte
 	offset int64
+	ring   *ring // where decoded chunks are kept, or nil for memory
 	pieces map[*layer.Chunk][]layer.Piece
 }
 
 func (b *batch) target(piece layer.Piece) []byte { return b.p[piece.Offset-b.offset:][:piece.Length] }
 
-func (c *Chain) fill(ctx context.Context, image *layer.Image, p []byte, offset int64) error {
-	b := batch{p: p, offset: offset}
-	for piece := range image.Pieces(offset, int64(len(p))) {
+func (c *Chain) fill(ctx context.Context, image *layer.Image, b batch) error {
+	for piece := range image.Pieces(b.offset, int64(len(b.p))) {
 		if piece.Chunk == nil {
 			clear(b.target(piece))
+			continue
+		}
+		if b.ring.read(c.idOf(piece.Chunk), b.target(piece), piece.Skip) {
 			continue
 		}
 		data := c.cache.decoded.get(c.idOf(piece.Chunk))
@@ -86,6 +101,9 @@ func (c *Chain) decode(ctx context.Context, b batch) error {
 		copied := 0
 		for _, piece := range b.pieces[chunk] {
 			copied += copy(b.target(piece), data[piece.Skip:])
+		}
+		if b.ring.add(c.idOf(chunk), data) {
+			return nil
 		}
 		// A reader who took all of a chunk is unlikely to come back for it soon.
 		if copied < len(data) {

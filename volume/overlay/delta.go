@@ -271,7 +271,7 @@ func (d *delta) partialBlocks(from, to int64, below fetched) (fetched, error) {
 	for _, start := range []int64{layer.RoundDown(from), layer.RoundDown(to - 1)} {
 		end := min(start+blockSize, d.header.Size)
 		kind := d.blocks.kind(start / blockSize)
-		covered := from <= start && start+blockSize <= to
+		covered := from <= start && end <= to
 		if covered || kind == Written {
 			continue
 		}

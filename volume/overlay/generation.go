@@ -117,7 +117,7 @@ func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, erro
 	for _, number := range numbers {
 		g := newGeneration(dir, number, fault)
 		if number <= after {
-			g.remove()
+			_ = g.remove() // it is never read, so it only takes space
 			continue
 		}
 		generations = append(generations, g)
@@ -131,12 +131,21 @@ func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, erro
 	return generations, nil
 }
 
-// remove deletes the files of a generation that the base includes. Those who
-// have them open read on. What it leaves is removed by the next Open.
-func (g *generation) remove() {
-	if g.fault("remove a generation") == nil {
-		_ = os.RemoveAll(g.dir)
+// remove deletes the files of a generation that is no longer needed. Those who have
+// them open read on. The map files go first, so what is left can always be loaded.
+func (g *generation) remove() error {
+	for _, d := range g.all() {
+		if err := g.fault("remove a delta"); err != nil {
+			return err
+		}
+		if err := os.Remove(d.mapFile.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
+	if err := g.fault("remove a generation"); err != nil {
+		return err
+	}
+	return os.RemoveAll(g.dir)
 }
 
 func (g *generation) close() {

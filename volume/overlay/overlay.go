@@ -156,7 +156,7 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 		return newView(base, slices.Clone(v.generations[n:]))
 	})
 	for _, g := range dropped {
-		g.remove() // which is quick while its files are open
+		_ = g.remove() // this is quick while its files are open, and the next Open repeats it
 		g.release()
 	}
 	return err

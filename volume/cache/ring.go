@@ -1,0 +1,189 @@
+package cache
+
+import (
+	"hash/crc32"
+	"os"
+	"sync"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	// ringShare is the part of the directory's bound that the ring may take, as a divisor.
+	ringShare = 3
+	// ringStep is how much the ring grows by.
+	ringStep = 4 << 20
+	// maxRingChunks bounds the ring's index, to about 40 MiB of memory.
+	maxRingChunks = 1 << 18
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A ring keeps decoded chunks in a file, and overwrites the oldest when it is full.
+// Decoding and verifying a chunk costs fifty times as much as reading one block of
+// a file, and a guest's disk is too large to be kept decoded in the process's memory.
+//
+// The file has no name, so it goes with the process. Memory has a checksum of each
+// block, which catches both a faulty disk and a chunk that was overwritten meanwhile.
+// A nil ring has nothing, and keeps nothing.
+type ring struct {
+	disk *disk
+
+	// placing is held while a chunk is given a place, which may mean waiting for room.
+	placing sync.Mutex
+	closed  bool
+	size    int64
+	next    int64        // where the next chunk goes
+	placed  []*ringChunk // oldest first
+	file    *os.File     // set before the first chunk is listed
+
+	mu     sync.RWMutex
+	chunks map[chunkID]*ringChunk
+}
+
+type ringChunk struct {
+	id     chunkID
+	offset int64
+	sums   []uint32 // of each block
+}
+
+func newRing(d *disk) *ring {
+	if d == nil {
+		return nil
+	}
+	return &ring{disk: d, chunks: map[chunkID]*ringChunk{}}
+}
+
+// read fills p from a chunk, after its first skip bytes, and reports whether it could.
+func (r *ring) read(id chunkID, p []byte, skip int64) bool {
+	if r == nil {
+		return false
+	}
+	r.mu.RLock()
+	chunk := r.chunks[id]
+	r.mu.RUnlock()
+	if chunk == nil {
+		return false
+	}
+	from := layer.RoundDown(skip)
+	blocks := p
+	size := layer.RoundUp(skip+int64(len(p))) - from
+	if size != int64(len(p)) {
+		blocks = make([]byte, size)
+	}
+	_, err := r.file.ReadAt(blocks, chunk.offset+from)
+	if err != nil || !chunk.matches(blocks, from) {
+		r.forget(chunk)
+		return false
+	}
+	if len(blocks) != len(p) {
+		copy(p, blocks[skip-from:])
+	}
+	return true
+}
+
+func (c *ringChunk) matches(blocks []byte, from int64) bool {
+	for at := int64(0); at < int64(len(blocks)); at += layer.BlockSize {
+		if crc32.Checksum(blocks[at:][:layer.BlockSize], castagnoli) != c.sums[(from+at)/layer.BlockSize] {
+			return false
+		}
+	}
+	return true
+}
+
+// add keeps a copy of a verified chunk, and reports whether it could.
+func (r *ring) add(id chunkID, data []byte) bool {
+	if r == nil || !r.disk.usable() {
+		return false
+	}
+	chunk := &ringChunk{id: id, sums: make([]uint32, len(data)/layer.BlockSize)}
+	for i := range chunk.sums {
+		chunk.sums[i] = crc32.Checksum(data[i*layer.BlockSize:][:layer.BlockSize], castagnoli)
+	}
+	if !r.place(chunk, int64(len(data))) {
+		return false
+	}
+	_, err := r.file.WriteAt(data, chunk.offset)
+	if err != nil {
+		r.forget(chunk)
+	}
+	return err == nil
+}
+
+// place gives a chunk the next place, and lists it. Until its bytes are written, a
+// reader finds that they do not match, and decodes the chunk for itself.
+func (r *ring) place(chunk *ringChunk, size int64) bool {
+	r.placing.Lock()
+	defer r.placing.Unlock()
+	if r.closed {
+		return false
+	}
+	if r.next+size > r.size && !r.grow() {
+		if size > r.size {
+			return false
+		}
+		r.evict(r.size)
+		r.next = 0
+	}
+	r.evict(r.next + size)
+	chunk.offset = r.next
+	r.next += size
+	r.placed = append(r.placed, chunk)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.chunks[chunk.id] = chunk
+	return true
+}
+
+// evict forgets the chunks that begin between next and end, and any that the index has no room for.
+func (r *ring) evict(end int64) {
+	for len(r.placed) > 0 {
+		oldest := r.placed[0]
+		inTheWay := r.next <= oldest.offset && oldest.offset < end
+		if !inTheWay && len(r.placed) < maxRingChunks {
+			return
+		}
+		r.forget(oldest)
+		r.placed = r.placed[1:]
+	}
+}
+
+func (r *ring) forget(chunk *ringChunk) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.chunks[chunk.id] == chunk {
+		delete(r.chunks, chunk.id)
+	}
+}
+
+// grow takes more of the directory's bound, and reports whether it could.
+func (r *ring) grow() bool {
+	if r.size+ringStep > r.disk.limit/ringShare {
+		return false
+	}
+	if r.file == nil {
+		file, err := os.CreateTemp(r.disk.dir, "decoded-")
+		if err != nil {
+			return false
+		}
+		_ = os.Remove(file.Name()) // it is only a name too many
+		r.file = file
+	}
+	if r.disk.reserveUnlisted(ringStep) != nil {
+		return false
+	}
+	r.size += ringStep
+	return true
+}
+
+func (r *ring) close() {
+	if r == nil {
+		return
+	}
+	r.placing.Lock()
+	defer r.placing.Unlock()
+	r.closed = true
+	if r.file != nil {
+		r.file.Close()
+	}
+}
