@@ -4,10 +4,17 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/overlay"
+)
+
+// A layer has leastTime to be built and stored, and a second more for each slowestRate bytes.
+const (
+	leastTime   = 15 * time.Minute
+	slowestRate = 256 << 10
 )
 
 // errNoRoomForIndex refuses a chain that no reader could open.
@@ -32,16 +39,16 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 		return nil, err
 	}
 	difference := difference{view: view, base: base, parent: below, covers: p.covers}
-	inputs, data := difference.inputs(ctx)
 	return v.m.store(ctx, newLayer{
-		relative: p.chain,
-		above:    p.chain.depth(),
-		sizes:    view.Sizes(),
-		data:     data,
-		memory:   v.m.memory.checkpoints,
-		build: func(b layer.Builder) (*layer.Object, error) {
+		relative:  p.chain,
+		above:     p.chain.depth(),
+		sizes:     view.Sizes(),
+		data:      layer.DataSize(difference.inputs(ctx)),
+		memory:    v.m.memory.checkpoints,
+		perWorker: buildWorkerMemory,
+		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = below
-			object, err := b.Build(ctx, inputs...)
+			object, err := b.Build(ctx, difference.inputs(ctx)...)
 			if err != nil {
 				return nil, err
 			}
@@ -56,25 +63,30 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 // A newLayer describes the layer of a checkpoint or of a merge.
 type newLayer struct {
 	// The layer lies on the first layers of relative, as many as above says.
-	relative *chain
-	above    int
-	sizes    map[string]int64 // of the new chain's files
-	data     int64            // about how many bytes it is made from
-	memory   pool
-	build    func(layer.Builder) (*layer.Object, error)
+	relative  *chain
+	above     int
+	sizes     map[string]int64 // of the new chain's files
+	data      int64            // about how many bytes it is made from
+	memory    pool
+	perWorker int64 // how much of the memory each worker takes
+	build     func(context.Context, layer.Builder) (*layer.Object, error)
 }
 
 // store builds a layer, adds it to the catalog, and puts it in the store and the
 // cache. It returns the new chain, which is not sealed yet and must be released.
 func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
-	release, err := l.memory.take(ctx, buildMemory(l.data))
+	workers, bytes := l.memory.plan(l.data, l.perWorker)
+	release, err := l.memory.take(ctx, bytes)
 	if err != nil {
 		return nil, fmt.Errorf("waiting for memory: %w", err)
 	}
 	defer release()
+	// A layer that can never be read or stored must not keep its memory from the others for ever.
+	ctx, cancel := context.WithTimeout(ctx, leastTime+time.Duration(l.data/slowestRate)*time.Second)
+	defer cancel()
 	scratch := &scratch{disk: m.disk}
 	defer scratch.close()
-	object, err := l.build(layer.Builder{NewScratch: scratch.add, Workers: buildWorkers(l.data)})
+	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers})
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ type difference struct {
 	covers       int
 }
 
-// inputs describes the new layer, and says how many bytes are to be read for it.
-func (d difference) inputs(ctx context.Context) (inputs []layer.Input, data int64) {
+// inputs describes the new layer, whose reads end with ctx.
+func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 	sizes := d.view.Sizes()
 	for name, size := range sizes {
 		input := layer.Input{Name: name, Size: size, Data: viewFile{ctx, d.view, name}, Extents: d.extents(name, size)}
@@ -28,11 +28,6 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input, data int6
 			continue
 		}
 		inputs = append(inputs, input)
-		for _, e := range input.Extents {
-			if !e.Zero {
-				data += e.Length
-			}
-		}
 	}
 	if d.parent != nil {
 		for _, image := range d.parent.Images() {
@@ -41,7 +36,7 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input, data int6
 			}
 		}
 	}
-	return inputs, data
+	return inputs
 }
 
 // extents returns the blocks of a file that the parent may get wrong.

@@ -5,18 +5,24 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/client"
 )
 
+// Data passes through scratch files, so a layer is charged only for buffers and its index.
 const (
-	// maxWorkers bounds the cores that one layer is built on.
-	maxWorkers = 8
-	// leastBuildMemory and mostBuildMemory are what building and uploading one
-	// layer is charged, for no data and for a lot. Data passes through scratch
-	// files, so only buffers count: the workers', and those of the parts in flight.
-	leastBuildMemory = 8 << 20
-	mostBuildMemory  = 64 << 20
+	// buildWorkerMemory and mergeWorkerMemory are what each of a layer.Builder's workers takes.
+	buildWorkerMemory = 4 << 20
+	mergeWorkerMemory = 20 << 20
 	// indexShare is how many bytes of data need one byte of memory for their index and sums.
-	indexShare = 64
+	indexShare = 100
+	// An upload has a buffer for each part in flight.
+	uploadBuffer  = 1 << 20
+	partsInFlight = 16
+
+	// A layer gets a worker for each dataPerWorker bytes, up to maxWorkers.
+	dataPerWorker = 2 << 20
+	maxWorkers    = 8
 )
 
 // A pool is a number of bytes that callers take in the order in which they ask.
@@ -36,8 +42,8 @@ func (p pool) take(ctx context.Context, bytes int64) (release func(), err error)
 	return func() { p.free.Release(bytes) }, nil
 }
 
-// memory is Options.MemoryBytes. Merges have a pool of their own, so that a long
-// one never keeps a checkpoint waiting.
+// memory is Options.MemoryBytes. Merges in the background have a pool of their
+// own, so that a long one never keeps a checkpoint waiting.
 type memory struct{ checkpoints, merges pool }
 
 func newMemory(bytes int64) *memory {
@@ -46,12 +52,11 @@ func newMemory(bytes int64) *memory {
 	return &memory{checkpoints: newPool(bytes - bytes/4), merges: newPool(bytes / 4)}
 }
 
-// buildMemory returns what a layer with so much data is charged.
-func buildMemory(data int64) int64 {
-	return min(leastBuildMemory+data, mostBuildMemory) + data/indexShare
-}
-
-// buildWorkers returns how many cores are worth using for so much data.
-func buildWorkers(data int64) int {
-	return int(min(1+data/(2<<20), maxWorkers, int64(runtime.GOMAXPROCS(0))))
+// plan says on how many workers to build a layer of so much data, and how many bytes that takes.
+func (p pool) plan(data, perWorker int64) (workers int, bytes int64) {
+	bytes = data/indexShare + uploadBuffer*min(1+data/client.DefaultPartSize, partsInFlight)
+	useful := min(1+data/dataPerWorker, maxWorkers, int64(runtime.GOMAXPROCS(0)))
+	fitting := max(1, (p.size-bytes)/perWorker)
+	workers = int(min(useful, fitting))
+	return workers, bytes + int64(workers)*perWorker
 }

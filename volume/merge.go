@@ -56,17 +56,28 @@ func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency)
 	if _, worthwhile := layer.PlanMerge(indexes, 0, urgency); !worthwhile {
 		return nil, nil
 	}
-	from, worthwhile := layer.PlanMerge(indexes, base.sharedLayers(ctx), urgency)
+	shared, err := base.sharedLayers(ctx)
+	if err != nil && urgency != layer.Forced {
+		return nil, fmt.Errorf("asking which layers are shared: %w", err) // a guess could copy a whole template
+	}
+	from, worthwhile := layer.PlanMerge(indexes, shared, urgency)
 	if !worthwhile {
 		return nil, nil
 	}
+	memory := m.memory.checkpoints
+	if urgency == layer.Background {
+		memory = m.memory.merges
+	}
 	merged, err := m.store(ctx, newLayer{
-		relative: base,
-		above:    from,
-		sizes:    base.Sizes(),
-		data:     layer.MergeSize(indexes, from),
-		memory:   m.memory.merges,
-		build:    func(b layer.Builder) (*layer.Object, error) { return b.Merge(ctx, indexes, from) },
+		relative:  base,
+		above:     from,
+		sizes:     base.Sizes(),
+		data:      layer.MergeSize(indexes, from),
+		memory:    memory,
+		perWorker: mergeWorkerMemory,
+		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
+			return b.Merge(ctx, indexes, from)
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -80,7 +91,13 @@ func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency)
 }
 
 // sharedLayers asks how many of the chain's first layers other snapshots use too.
-func (c *chain) sharedLayers(ctx context.Context) int { return 0 }
+func (c *chain) sharedLayers(ctx context.Context) (int, error) {
+	hold, err := c.reader(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	return hold.SharedLayers(ctx)
+}
 
 // dropMerge cancels the merge, if there is one, and releases its result.
 func (v *Volume) dropMerge() {

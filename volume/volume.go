@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -122,6 +123,8 @@ type Status struct {
 	// StoredBytes are those of the chain's layers. VisibleBytes is the part of them
 	// that can still be read, or 0 if nothing has been read since a restart.
 	StoredBytes, VisibleBytes int64
+	// Layers has the same for each layer, root first.
+	Layers []LayerStatus
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
 }
@@ -141,15 +144,31 @@ func (v *Volume) Status() Status {
 	status.DirtyBytes = view.WrittenBytes()
 	status.Head = base.head()
 	status.Depth = base.depth()
-	for _, l := range base.record.Layers {
-		status.StoredBytes += l.Spec.Size
-	}
-	if opened := base.opened.Load(); opened != nil {
-		for _, usage := range opened.Layers().Usage() {
-			status.VisibleBytes += usage.Visible
-		}
+	status.Layers = base.status()
+	for _, l := range status.Layers {
+		status.StoredBytes += l.Stored
+		status.VisibleBytes += l.Visible
 	}
 	return status
+}
+
+// A LayerStatus says how many bytes a layer has, and how many of those can still be read.
+type LayerStatus struct {
+	ID              string
+	Stored, Visible int64
+}
+
+func (c *chain) status() []LayerStatus {
+	layers := make([]LayerStatus, c.depth())
+	for i, l := range c.record.Layers {
+		layers[i] = LayerStatus{ID: l.Id, Stored: l.Spec.Size}
+	}
+	if opened := c.opened.Load(); opened != nil {
+		for i, usage := range opened.Layers().Usage() {
+			layers[i].Visible = usage.Visible
+		}
+	}
+	return layers
 }
 
 // Published returns the snapshot of a recent checkpoint that had this token, or nil.
@@ -173,9 +192,12 @@ func (v *Volume) view() (*overlay.View, error) {
 	return v.overlay.View(overlay.Newest)
 }
 
+// releaseWait is how long Close waits for the catalog.
+const releaseWait = 5 * time.Second
+
 // Close removes the volume, with all that was written since its last checkpoint. It
-// fails the checkpoints that are under way. It waits for the holds to be released,
-// but if ctx ends first that goes on in the background, and is no error.
+// fails the checkpoints that are under way. It waits a little for the holds to be
+// released, and then leaves that to the background.
 func (v *Volume) Close(ctx context.Context) error {
 	if !v.m.tasks.begin() {
 		return ErrClosed
@@ -185,6 +207,8 @@ func (v *Volume) Close(ctx context.Context) error {
 	if err := v.remove(); err != nil {
 		return fmt.Errorf("closing volume %s: %w", v.name, err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, releaseWait)
+	defer cancel()
 	_ = v.m.holds.awaitReleases(ctx)
 	return nil
 }

@@ -466,12 +466,12 @@ func aMergeReleasesAllButTheMappedChain(t *testing.T, h *host) {
 	h.awaitClean()
 }
 
-// stallMerges holds up every upload of a merge until resume is called. Only checkpoints have deadlines.
+// stallMerges holds up every upload of a merge until resume is called. Only checkpoints have near deadlines.
 func stallMerges(h *host) (stalled *atomic.Bool, resume func()) {
 	stalled = new(atomic.Bool)
 	resumed := make(chan struct{})
 	h.onPut(func(r *http.Request) error {
-		if _, ofCheckpoint := r.Context().Deadline(); ofCheckpoint {
+		if deadline, _ := r.Context().Deadline(); time.Until(deadline) <= patience {
 			return nil
 		}
 		stalled.Store(true)
