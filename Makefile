@@ -138,6 +138,14 @@ torture-%: build
 	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
 
 AUDIT := -duration 10m -seed 1 -rate 200
+.PHONY: bench-generations volumes
+bench-generations: build ## Take 2,500 checkpoints and keep only the newest, on one host and then moving each time (15 minutes)
+	go run ./lab/generations
+	go run ./lab/generations -moving
+
+volumes: ## Compare volumes with byte arrays through 40 long random runs, with deaths, full disks and kills of nodes
+	go test -count=1 -timeout 0 -parallel 4 -v -run ByteArrays ./volume -seeds 40 -moves 10000
+
 .PHONY: audit
 audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/audit.md
 	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
