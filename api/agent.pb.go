@@ -519,7 +519,7 @@ type CheckpointVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-	// the same snapshot. Without a token, each call makes a snapshot.
+	// the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot.
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

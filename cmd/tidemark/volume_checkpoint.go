@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -24,11 +25,14 @@ lost: the next one has the same changes.`,
 	flags := cmd.Flags()
 	qmp := flags.String("qmp", "", "capture the QEMU at this `socket`; one that \"volume qemu\" has started is captured anyway")
 	noVM := flags.Bool("no-vm", false, "leave the VM out, so that the snapshot is one to boot from")
-	cmd.MarkFlagsMutuallyExclusive("qmp", "no-vm")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
+	firecracker := &api.Firecracker{}
+	flags.StringVar(&firecracker.Socket, "firecracker", "", "pause the Firecracker at this API `socket`, take a diff, and resume it before the upload")
+	flags.StringVar(&firecracker.Directory, "firecracker-dir", "", "the `directory` in which a jailed Firecracker sees the volume")
+	cmd.MarkFlagsMutuallyExclusive("qmp", "no-vm", "firecracker")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		req.Name = args[0]
 		if *qmp != "" {
@@ -40,6 +44,14 @@ lost: the next one has the same changes.`,
 		}
 		if *noVM {
 			req.Vmm = &api.CheckpointVolumeRequest_NoVm{NoVm: &api.NoVm{}}
+		}
+		if firecracker.Socket != "" || firecracker.Directory != "" {
+			socket, err := filepath.Abs(firecracker.Socket)
+			if err != nil || firecracker.Socket == "" {
+				return fmt.Errorf("%w: give Firecracker's socket with --firecracker", errUsage)
+			}
+			firecracker.Socket = socket
+			req.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: firecracker}
 		}
 		resp, err := a.CheckpointVolume(ctx, req)
 		if err != nil {

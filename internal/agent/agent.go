@@ -66,6 +66,7 @@ type agent struct {
 	// ready is closed once the fields below it are set.
 	ready    chan struct{}
 	life     *life.Life
+	layers   *cache.Cache
 	manager  *volume.Manager
 	requests *requestLog
 	fs       *volumefs.FS
@@ -154,6 +155,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	a.resumeFirecrackers(background)
 	close(a.ready)
 	return nil
 }
@@ -162,7 +164,8 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) error {
 	const key = "start"
 	defer a.health.Clear(key)
-	layers, err := cache.Open(a.Cache, cache.Options{
+	var err error
+	a.layers, err = cache.Open(a.Cache, cache.Options{
 		DiskBytes: a.CacheBytes, MemoryBytes: a.MemoryBytes / 8, IndexBytes: a.MemoryBytes / 8, Log: a.Log,
 	})
 	if err != nil {
@@ -173,7 +176,7 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 		a.manager, err = volume.NewManager(ctx, volume.Options{
 			Dir:         filepath.Join(a.State, "volumes"),
 			Host:        a.life.Host(),
-			Cache:       layers,
+			Cache:       a.layers,
 			MemoryBytes: a.MemoryBytes / 4,
 			KeepImage:   handles.Uses,
 			Log:         a.Log,

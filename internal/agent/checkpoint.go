@@ -26,12 +26,23 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if a.life.Ended() != nil {
 		return nil, volume.ErrFenced
 	}
+	if req.Token != "" {
+		// A repeat may overtake the end of the call that it repeats.
+		unlock, err := a.locks.lock(ctx, fmt.Sprint("token/", v.ID(), "/", req.Token))
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
+	if snapshot := v.Published(req.Token); snapshot != nil {
+		return &api.CheckpointVolumeResponse{Snapshot: snapshot}, nil
+	}
 	checkpoint, stats, err := a.capture(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
 	defer checkpoint.Discard()
-	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Namespace: req.Namespace, Labels: req.Labels, Last: req.Last})
+	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token})
 	if err != nil {
 		return nil, err
 	}
@@ -41,12 +52,14 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 // capture fixes what a checkpoint will have, and returns for how long that paused
 // the VM. A volume has one capture at a time, though uploads may overlap them.
 func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, vmm.Stats, error) {
-	unlock, err := a.locks.lock(ctx, fmt.Sprint("capture/", v.ID()))
+	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
 		return nil, vmm.Stats{}, err
 	}
 	defer unlock()
 	switch req.Vmm.(type) {
+	case *api.CheckpointVolumeRequest_Firecracker:
+		return a.captureFirecracker(ctx, v, req.GetFirecracker())
 	case nil:
 		return a.captureUnnamed(ctx, v)
 	case *api.CheckpointVolumeRequest_Qemu:
@@ -55,4 +68,8 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captureWithoutVM(v)
 	}
 	return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
+}
+
+func (a *agent) lockCapture(ctx context.Context, v *volume.Volume) (unlock func(), err error) {
+	return a.locks.lock(ctx, fmt.Sprint("capture/", v.ID()))
 }

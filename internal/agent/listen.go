@@ -63,9 +63,6 @@ func withReasons(call connect.UnaryFunc) connect.UnaryFunc {
 }
 
 func stateReason(err error) error {
-	if _, isStated := err.(*connect.Error); isStated {
-		return err
-	}
 	switch {
 	case errors.Is(err, volume.ErrFenced):
 		return api.Errorf(api.HolderFenced, "%v", err)
@@ -76,6 +73,9 @@ func stateReason(err error) error {
 	}
 	if reason, found := api.ReasonIn(err); found {
 		return api.Errorf(reason, "%s", strings.TrimPrefix(err.Error(), string(reason)+": "))
+	}
+	if _, isStated := api.StatedReason(err); isStated {
+		return err
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)
 }

@@ -71,6 +71,13 @@ func (a *agent) problems() []*api.Problem {
 	if !a.isReady() {
 		return problems
 	}
+	if err := a.layers.Stats().DiskError; err != nil {
+		problems = append(problems, &api.Problem{
+			Kind:   "agent_cache_unwritable",
+			What:   fmt.Sprint("the cache cannot be written, so reads go to the store more often: ", err),
+			Advice: "Make room on the cache's disk, or lower --cache-size.",
+		})
+	}
 	for _, v := range a.manager.Volumes() {
 		if err := v.Status().Err; err != nil {
 			problems = append(problems, &api.Problem{
@@ -106,6 +113,9 @@ func kernelIsAtLeast(major, minor int) bool {
 
 var (
 	problemsMetric = prometheus.NewDesc("tidemark_agent_problems", "The agent's present problems, by kind.", []string{"kind"}, nil)
+	requestsMetric = prometheus.NewDesc("tidemark_agent_store_requests_total", "Reads that were sent to the store.", nil, nil)
+	fetchedMetric  = prometheus.NewDesc("tidemark_agent_fetched_bytes_total", "Bytes that were asked of the store.", nil, nil)
+	wrongMetric    = prometheus.NewDesc("tidemark_agent_wrong_reads_total", "Reads from the cache or the store that failed their check, and were made again.", nil, nil)
 	volumesMetric  = prometheus.NewDesc("tidemark_agent_volumes", "The volumes that are open.", nil, nil)
 	dirtyMetric    = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes that were written to volumes, and are in no checkpoint yet.", nil, nil)
 )
@@ -126,6 +136,10 @@ func (a *agent) collect(metrics chan<- prometheus.Metric) {
 	}
 	var volumes, dirty float64
 	if a.isReady() {
+		stats := a.layers.Stats()
+		metrics <- prometheus.MustNewConstMetric(requestsMetric, prometheus.CounterValue, float64(stats.Requests))
+		metrics <- prometheus.MustNewConstMetric(fetchedMetric, prometheus.CounterValue, float64(stats.FetchedBytes))
+		metrics <- prometheus.MustNewConstMetric(wrongMetric, prometheus.CounterValue, float64(stats.WrongReads))
 		for _, v := range a.manager.Volumes() {
 			volumes++
 			dirty += float64(v.Status().DirtyBytes)

@@ -147,6 +147,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	err := v.Close(ctx)
 	if err == nil {
 		a.requests.forget(v.Name())
+		a.firecrackers().Forget(v)
 		err = os.RemoveAll(a.qemuDir(v))
 	}
 	return err

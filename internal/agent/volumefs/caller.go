@@ -13,32 +13,39 @@ import (
 	"time"
 )
 
-// sharedMemoryBackend matches a QEMU argument, in either syntax, that maps a file shared.
-var sharedMemoryBackend = regexp.MustCompile(`\bshare"?\s*(=|:|,|$)\s*(on|yes|y|true|$|\w[\w-]*=)`)
+var (
+	qemuProgram = regexp.MustCompile(`^qemu-(system|kvm)`)
+	// shareOption matches "share" in either of QEMU's syntaxes, unless its value is off.
+	shareOption = regexp.MustCompile(`,share(,|$)|[,"]share"?\s*[=:]\s*(on|yes|y|true)\b`)
+)
 
 // mayOpenWritable reports whether a thread may open a mapped memory file with O_RDWR.
 //
 // A writable descriptor is a danger to every fork: the kernel changes the shared page
 // cache first and asks the file system afterwards, both for write and for a shared
 // mapping. But QEMU before 8.2 cannot open its memory in any other way, even to map
-// it privately. So QEMU may, unless it has been told to map the file shared.
-func mayOpenWritable(thread uint32, name string) bool {
+// it privately. So QEMU may. This guards against mistakes, and not against an attacker.
+func mayOpenWritable(thread uint32) bool {
 	program, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread))
-	if err != nil || !strings.Contains(filepath.Base(program), "qemu") {
+	if err != nil || !qemuProgram.MatchString(filepath.Base(program)) {
 		return false
 	}
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", thread))
-	return err == nil && !sharesMemory(strings.Split(string(commandLine), "\x00"), name)
+	return err == nil && mapsPrivately(strings.Split(string(commandLine), "\x00"))
 }
 
-func sharesMemory(args []string, name string) bool {
-	namesFile := regexp.MustCompile(`mem-path"?\s*[=:]\s*"?([^,"]*/)?` + regexp.QuoteMeta(name) + `("|,|$)`)
+// mapsPrivately reports whether QEMU's arguments map a file as memory, and none shared.
+func mapsPrivately(args []string) bool {
+	maps := false
 	for _, arg := range args {
-		if namesFile.MatchString(arg) && sharedMemoryBackend.MatchString(arg) {
-			return true
+		if strings.Contains(arg, "mem-path") {
+			if shareOption.MatchString(arg) {
+				return false
+			}
+			maps = true
 		}
 	}
-	return false
+	return maps
 }
 
 // killCheckInterval is how often a waiting request looks whether its caller is being killed.

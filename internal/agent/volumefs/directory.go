@@ -25,7 +25,7 @@ const (
 )
 
 // IsHidden reports whether a file is one of Tidemark's own, which the mount does not show.
-func IsHidden(name string) bool { return strings.HasPrefix(name, ".tidemark.") }
+func IsHidden(name string) bool { return strings.HasPrefix(name, layer.HiddenPrefix) }
 
 // Lookup tells the kernel to ask again each time, except for a mapped memory file.
 // That is why the agent never has to invalidate a name, which could block it.

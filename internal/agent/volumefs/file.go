@@ -138,6 +138,9 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
+		if node.isDiff {
+			node.directory.diffSyncs.Add(1)
+		}
 		return fs.fileStatus(node, node.content.Sync())
 	case *image:
 		return fuse.OK

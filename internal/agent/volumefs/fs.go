@@ -59,6 +59,8 @@ type directory struct {
 	id     uint64
 	volume *volume.Volume
 	image  *image // or nil
+	// diffSyncs counts the syncs of the memory file's writable view.
+	diffSyncs atomic.Int64
 }
 
 // A file is a writable file of a volume.

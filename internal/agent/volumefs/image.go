@@ -59,7 +59,7 @@ func (fs *FS) releaseIfUnused(i *image) {
 
 func (fs *FS) openImage(i *image, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	access := in.Flags & unix.O_ACCMODE
-	if access == unix.O_WRONLY || access == unix.O_RDWR && !mayOpenWritable(in.Pid, i.content.Name()) {
+	if access == unix.O_WRONLY || access == unix.O_RDWR && !mayOpenWritable(in.Pid) {
 		return fs.refuse(i, &in.InHeader, "open for writing")
 	}
 	fs.mu.Lock()

@@ -1,0 +1,199 @@
+package agent_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// smallDisk mounts a disk of 16 MiB at dir. The function fills it, or makes room again.
+func (w *world) smallDisk(dir string) (setFull func(bool)) {
+	w.check(errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("none", dir, "tmpfs", 0, "size=16m")))
+	w.Cleanup(func() { w.check(unix.Unmount(dir, unix.MNT_DETACH)) })
+	filler := filepath.Join(dir, "filler")
+	return func(full bool) {
+		if full {
+			w.wantError("filling the disk", os.WriteFile(filler, make([]byte, 17*mib), 0o600), syscall.ENOSPC)
+		} else {
+			w.check(os.Remove(filler))
+		}
+	}
+}
+
+func TestAFullCacheDiskOnlySlowsReads(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(4 * mib), "disk": noise(4 * mib)}
+	snapshot := w.push(content)
+	disk := filepath.Join(t.TempDir(), "disk")
+	w.smallDisk(disk)(true)
+	h := w.startHost("--cache", filepath.Join(disk, "cache"))
+	h.open("vm", snapshot)
+	memoryRead, diskRead := h.beginReads("vm")
+	memoryRead.want(content["memory"])
+	diskRead.want(content["disk"])
+	h.awaitProblem("agent_cache_unwritable")
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 99)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+func TestAFullStateDiskRefusesWritesAndLosesNone(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(4 * mib)}
+	snapshot := w.push(content)
+	h := w.newHost("--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.smallDisk(h.State)
+	h.start()
+	h.open("vm", snapshot)
+	vm := w.mapMemory(h.Path("vm", "memory"))
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 0)
+
+	setFull(true)
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_WRONLY, 0)
+	w.check(err)
+	defer disk.Close()
+	_, err = disk.WriteAt(noise(mib), 2*mib)
+	w.wantError("a write to a full disk", err, syscall.ENOSPC)
+	h.awaitProblem("agent_disk_low")
+	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	if err == nil {
+		w.wantSnapshot(resp.Snapshot.Id, content)
+	} else if len(w.snapshots()) != 1 {
+		t.Fatalf("a checkpoint failed with %v, and left a snapshot", err)
+	}
+
+	// A new server must start on a full disk, or every VM would stop.
+	h.KillServer()
+	vm.want("memory", content["memory"])
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+
+	setFull(false)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 2*mib)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+func TestACorruptCacheIsFetchedAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(2 * mib), "disk": noise(2 * mib)}
+	h := w.startHost()
+	h.open("vm", w.push(content))
+	vm := w.mapMemory(h.Path("vm", "memory"))
+	vm.want("memory", content["memory"])
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+	w.eventually("the cache has the layer", func() bool { return w.corrupt(filepath.Join(h.State, "cache")) >= 4*mib })
+
+	w.refusing.Store(true)
+	h.KillServer() // which forgets what it had in memory
+	w.check(vm.evict())
+	memory, disk := h.beginReads("vm")
+	disk.wantWaiting()
+	w.refusing.Store(false)
+	memory.want(content["memory"])
+	disk.want(content["disk"])
+}
+
+// corrupt changes a byte in each page of each file under dir, and returns their size.
+func (w *world) corrupt(dir string) (size int64) {
+	w.check(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for i := 100; i < len(data); i += page {
+			data[i]++
+		}
+		size += int64(len(data))
+		w.writeAt(path, data, data, 0)
+		return nil
+	}))
+	return size
+}
+
+func TestACheckpointFailsCleanlyWhileTheStoreOrCatalogIsDead(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	snapshot := w.push(content)
+	h := w.startHost()
+	h.open("vm", snapshot)
+	vm := w.mapMemory(h.Path("vm", "memory"))
+	vm.want("memory", content["memory"])
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+
+	for i, dead := range w.cluster.Processes() {
+		dead.Kill()
+		w.writeAt(h.Path("vm", "disk"), content["disk"], noise(3*page), i*8*page)
+		disk, err := os.Open(h.Path("vm", "disk"))
+		w.check(err)
+		w.check(errors.Join(disk.Sync(), disk.Close())) // a sync needs neither
+		_, err = h.CheckpointVolume(w.within(moment), &api.CheckpointVolumeRequest{Name: "vm"})
+		w.wantError("a checkpoint without "+dead.Name, err, api.Unavailable)
+
+		// A new server needs neither to serve what the host has.
+		h.KillServer()
+		w.check(vm.evict())
+		vm.want("memory", content["memory"])
+		w.wantFile(h.Path("vm", "disk"), content["disk"])
+
+		waiting := w.begin("a checkpoint without "+dead.Name, func() ([]byte, error) {
+			resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+			return []byte(resp.GetSnapshot().GetId()), err
+		})
+		waiting.wantWaiting()
+		w.check(dead.Start())
+		w.check(waiting.await())
+		w.wantSnapshot(string(waiting.data), content)
+		if got := len(w.snapshots()); got != i+2 {
+			t.Fatalf("there are %d snapshots, so a failed checkpoint has left one", got)
+		}
+	}
+}
+
+func TestTheFirstStartSaysThatItWaitsForTheCatalog(t *testing.T) {
+	w := newWorld(t, 1)
+	node := w.cluster.Nodes()[0]
+	node.Kill()
+	h := w.newHost()
+	h.Launch()
+	h.awaitProblem("agent_catalog_unreachable")
+	w.check(node.Start())
+	h.create("vm", nil)
+	h.Await("no problem", func(s *api.GetAgentStatusResponse) bool { return len(s.Problems) == 0 })
+}
+
+func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	snapshot := w.push(content)
+	h := w.startHost()
+	fenced := h.Status().Holder
+	h.openUnread("vm", snapshot)
+	w.check(w.sdk.Fence(w.ctx, fenced, "by mistake"))
+	h.awaitProblem("agent_fenced")
+	h.KillServer()
+	h.awaitProblem("agent_fenced")
+
+	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	w.wantError("a checkpoint", err, api.HolderFenced)
+	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "other", Snapshot: snapshot})
+	w.wantError("an open", err, api.HolderFenced)
+	disk := w.begin("a read of the disk", func() ([]byte, error) { return os.ReadFile(h.Path("vm", "disk")) })
+	w.wantError("a read of the disk", disk.await(), syscall.EIO)
+	vm := h.startReader("vm", "memory")
+	vm.exit.wantWaiting() // a read of memory never fails
+	vm.kill()
+
+	w.refusing.Store(false)
+	h.close("vm")
+	h.Await("a new holder", func(s *api.GetAgentStatusResponse) bool { return s.Holder != "" && s.Holder != fenced })
+	h.open("vm", snapshot)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}

@@ -1,0 +1,51 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/firecracker"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/volume"
+)
+
+func (a *agent) firecrackers() firecracker.Capturer {
+	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs}
+}
+
+func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker) (*volume.Checkpoint, vmm.Stats, error) {
+	if !filepath.IsAbs(where.GetSocket()) {
+		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
+	}
+	capture, err := a.firecrackers().Capture(ctx, v, where.Socket, cmp.Or(where.Directory, a.path(v)))
+	if err != nil {
+		return nil, vmm.Stats{}, err
+	}
+	description, err := vmm.Describe("firecracker/" + capture.Version)
+	if err == nil {
+		err = description.Record(capture.Checkpoint)
+	}
+	if err != nil {
+		capture.Checkpoint.Discard()
+		return nil, vmm.Stats{}, err
+	}
+	return capture.Checkpoint, vmm.Stats{PID: capture.PID, Pause: capture.Pause}, nil
+}
+
+// resumeFirecrackers lets the VMs go on that the last server had paused when it died.
+func (a *agent) resumeFirecrackers(ctx context.Context) {
+	for _, v := range a.manager.Volumes() {
+		go func() {
+			unlock, err := a.lockCapture(ctx, v)
+			if err == nil {
+				defer unlock()
+				err = a.firecrackers().ResumeInterrupted(v)
+			}
+			if err != nil {
+				a.Log.Error("cannot resume a VM that the last server paused", "volume", v.Name(), "error", err)
+			}
+		}()
+	}
+}

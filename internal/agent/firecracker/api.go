@@ -1,0 +1,112 @@
+package firecracker
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxReplyBytes = 1 << 20
+
+// A process is a Firecracker, reached through its API socket.
+type process struct{ socket string }
+
+func (p process) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", p.socket)
+}
+
+// pid returns the ID of the process that listens on the socket.
+func (p process) pid(ctx context.Context) (int, error) {
+	conn, err := p.dial(ctx, "", "")
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	raw, err := conn.(*net.UnixConn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var peer *unix.Ucred
+	controlErr := raw.Control(func(fd uintptr) {
+		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
+	if controlErr != nil {
+		return 0, controlErr
+	}
+	if err != nil {
+		return 0, err
+	}
+	return int(peer.Pid), nil
+}
+
+// call sends body and decodes the reply into result. Either may be nil.
+func (p process) call(ctx context.Context, method, path string, body map[string]string, result any) error {
+	var encoded []byte
+	if body != nil {
+		encoded, _ = json.Marshal(body) // it has only strings
+	}
+	req, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	transport := &http.Transport{DialContext: p.dial, DisableCompression: true}
+	defer transport.CloseIdleConnections()
+	resp, err := transport.RoundTrip(req)
+	if err != nil {
+		return fmt.Errorf("calling Firecracker: %w", err)
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+	if err != nil {
+		return fmt.Errorf("calling Firecracker: %w", err)
+	}
+	if resp.StatusCode/100 != 2 {
+		return fmt.Errorf("%s %s was refused by Firecracker: %q", method, path, reply)
+	}
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(reply, result)
+}
+
+func (p process) setState(ctx context.Context, state string) error {
+	return p.call(ctx, http.MethodPatch, "/vm", map[string]string{"state": state}, nil)
+}
+
+// An instance is the part of Firecracker's InstanceInfo that matters here.
+type instance struct {
+	State   string `json:"state"`
+	Version string `json:"vmm_version"`
+}
+
+// inspect refuses a Firecracker whose diffs cannot be trusted.
+func (p process) inspect(ctx context.Context) (instance, error) {
+	var info instance
+	err := p.call(ctx, http.MethodGet, "/", nil, &info)
+	if err != nil {
+		return info, err
+	}
+	var major, minor int
+	_, _ = fmt.Sscanf(info.Version, "%d.%d", &major, &minor) // an unreadable version counts as too old
+	if major < 1 || major == 1 && minor < 15 {
+		return info, fmt.Errorf("this is Firecracker %q, and those before 1.15.0 can write corrupt diffs", info.Version)
+	}
+	if info.State != "Running" && info.State != "Paused" {
+		return info, fmt.Errorf("the VM is neither running nor paused: Firecracker says %q", info.State)
+	}
+	var config struct {
+		TrackDirtyPages bool `json:"track_dirty_pages"`
+	}
+	err = p.call(ctx, http.MethodGet, "/machine-config", nil, &config)
+	if err == nil && !config.TrackDirtyPages {
+		err = fmt.Errorf("this Firecracker was started without track_dirty_pages, so its diffs would have every page that is in memory")
+	}
+	return info, err
+}

@@ -1,0 +1,155 @@
+// Package firecracker checkpoints a stock Firecracker through its API. Firecracker
+// itself writes its state and its dirty pages into the volume's files.
+//
+// This package was written from Firecracker's source, and is tested against a
+// stand-in. docs/firecracker.md says what was never run.
+package firecracker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// stateFile is the volume's file for the state of the devices and processors.
+const stateFile = "state"
+
+// resumeTimeout is long, because Firecracker first finishes the call before.
+const resumeTimeout = 5 * time.Minute
+
+// A Capturer captures the VMs of one agent. Its calls for one volume must not overlap.
+type Capturer struct {
+	// Dir has notes that outlive the agent's process. They need no sync, because no
+	// VM outlives the machine.
+	Dir string
+	FS  *volumefs.FS
+}
+
+// A Capture is a VM at one instant. Its Checkpoint must be published or discarded.
+type Capture struct {
+	Checkpoint *volume.Checkpoint
+	Pause      time.Duration
+	PID        int
+	Version    string // Firecracker's
+}
+
+// pausedNote exists, with the path of the socket in it, while the agent has a VM paused.
+func (c Capturer) pausedNote(v *volume.Volume) string {
+	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".paused"))
+}
+
+// lostNote exists if Firecracker has written a diff that did not reach the volume.
+// Writing a diff clears its record of dirty pages, so only a full snapshot mends that.
+func (c Capturer) lostNote(v *volume.Volume) string {
+	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))
+}
+
+// Capture pauses a VM, has it write a snapshot into directory, which is where it sees
+// the volume, freezes the volume, and lets the VM go on. A paused VM stays paused.
+func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directory string) (Capture, error) {
+	if v.Mapped() == nil {
+		return Capture{}, fmt.Errorf("volume %s has no memory file; create it with one of the VM's size", v.Name())
+	}
+	err := c.ResumeInterrupted(v)
+	if err != nil {
+		return Capture{}, err
+	}
+	p := process{socket}
+	info, err := p.inspect(ctx)
+	if err != nil {
+		return Capture{}, err
+	}
+	pid, err := p.pid(ctx)
+	if err != nil {
+		return Capture{}, err
+	}
+	if open := c.FS.VolumesOpenIn(pid); len(open) > 0 && !open[v] {
+		return Capture{}, fmt.Errorf("the Firecracker at %s has its drives in another volume than %s", socket, v.Name())
+	}
+	capture := Capture{PID: pid, Version: info.Version}
+	if info.State == "Paused" {
+		capture.Checkpoint, err = c.snapshot(ctx, v, p, directory)
+		return capture, err
+	}
+
+	err = errors.Join(os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.pausedNote(v), []byte(socket), 0o600))
+	if err != nil {
+		return Capture{}, err
+	}
+	start := time.Now()
+	// Once it is sent, a pause must be answered before the VM is resumed.
+	err = p.setState(context.WithoutCancel(ctx), "Paused")
+	if err == nil {
+		capture.Checkpoint, err = c.snapshot(context.WithoutCancel(ctx), v, p, directory)
+	}
+	err = errors.Join(err, c.ResumeInterrupted(v))
+	capture.Pause = time.Since(start)
+	if err != nil && capture.Checkpoint != nil {
+		capture.Checkpoint.Discard()
+	}
+	return capture, err
+}
+
+// snapshot captures a VM that is paused.
+func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, directory string) (*volume.Checkpoint, error) {
+	kind := "Diff"
+	_, err := os.Stat(c.lostNote(v))
+	if err == nil {
+		kind = "Full"
+	}
+	syncsBefore := c.FS.DiffSyncs(v)
+	err = p.call(ctx, http.MethodPut, "/snapshot/create", map[string]string{
+		"snapshot_type": kind,
+		"snapshot_path": path.Join(directory, stateFile),
+		"mem_file_path": path.Join(directory, v.Mapped().Name()+volumefs.DiffSuffix),
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	// Firecracker's last step is to sync the file that it has written.
+	if c.FS.DiffSyncs(v) == syncsBefore {
+		err = fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
+		return nil, errors.Join(err, os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.lostNote(v), nil, 0o600))
+	}
+	_ = os.Remove(c.lostNote(v)) // if it stays, the next snapshot is full too
+	return v.Freeze()
+}
+
+// ResumeInterrupted lets a volume's VM go on if an agent has left it paused.
+func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
+	socket, err := os.ReadFile(c.pausedNote(v))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	// An empty note is from an agent that died before it paused the VM.
+	if len(socket) > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), resumeTimeout)
+		defer cancel()
+		err = process{string(socket)}.setState(ctx, "Resumed")
+		vmIsGone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
+		if err != nil && !vmIsGone {
+			return fmt.Errorf("the VM may still be paused: %w", err)
+		}
+	}
+	return os.Remove(c.pausedNote(v))
+}
+
+// Forget removes the notes about a volume that has been closed.
+func (c Capturer) Forget(v *volume.Volume) {
+	// No later volume has its ID, so a note that stays does no harm.
+	_ = os.Remove(c.pausedNote(v))
+	_ = os.Remove(c.lostNote(v))
+}

@@ -1,0 +1,104 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// boot starts the agent on a pretended machine, with a new boot ID. The machine's
+// network card has the given address, or there is no card if that is empty.
+func (h host) boot(address string) {
+	h.w.Helper()
+	id := filepath.Join(h.w.TempDir(), "boot_id")
+	h.w.check(os.WriteFile(id, fmt.Appendf(nil, "%x\n", noise(16)), 0o600))
+	commands := "mount --bind " + id + " /proc/sys/kernel/random/boot_id; mount -t tmpfs none /sys/class"
+	if address != "" {
+		commands += "; mkdir -p /sys/class/net/eth0/device; echo " + address + " > /sys/class/net/eth0/address"
+	}
+	h.isolate(commands)
+	h.start()
+}
+
+// insidePath is Path for an agent that has a mount namespace of its own.
+func (h host) insidePath(volume, name string) string {
+	return fmt.Sprintf("/proc/%d/root%s", h.Status().ServerPid, h.Path(volume, name))
+}
+
+func (w *world) isFenced(id string) bool {
+	for holder, err := range w.sdk.Holders(w.ctx, "") {
+		w.check(err)
+		if holder.Id == id {
+			return holder.Fenced
+		}
+	}
+	return false
+}
+
+func TestARebootedHostFencesItsEarlierLife(t *testing.T) {
+	w := newWorld(t, 1)
+	snapshot := w.push(files{"disk": noise(mib)})
+	h := w.newHost()
+	h.boot("02:00:00:00:00:01")
+	earlier := h.Status().Holder
+	h.open("vm", snapshot)
+	w.check(os.WriteFile(h.insidePath("vm", "disk"), []byte("never saved"), 0o600))
+	h.KillAll()
+
+	h.boot("02:00:00:00:00:01")
+	h.KillServer() // the duty to fence must outlive this too
+	w.eventually("the earlier life is fenced", func() bool { return w.isFenced(earlier) && w.holds(earlier) == 0 })
+	if w.isFenced(h.Status().Holder) {
+		t.Fatal("the host has fenced its present life")
+	}
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Snapshot: snapshot})
+	if err == nil || !strings.Contains(err.Error(), "the machine has restarted") {
+		t.Fatalf("a volume that lost its writes was opened as if nothing had happened: %v", err)
+	}
+	h.close("vm")
+	h.open("vm", snapshot)
+}
+
+func TestACopiedStateDirectoryFencesNobody(t *testing.T) {
+	const card = "02:00:00:00:00:01"
+	for name, c := range map[string]struct {
+		originalCard, cloneCard string
+		originalIsSilent        bool
+	}{
+		"a perfect clone of a host that sends heartbeats": {card, card, false},
+		"a clone of a silent host, on other hardware":     {card, "02:00:00:00:00:02", true},
+		"a clone of a silent host, on unknown hardware":   {"", "", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			content := files{"disk": noise(mib)}
+			original := w.newHost("--host", "twin")
+			original.boot(c.originalCard)
+			holder := original.Status().Holder
+			original.open("vm", w.push(content))
+			clone := w.newHost("--host", "twin")
+			w.check(exec.Command("cp", "-a", original.State, clone.State).Run())
+			if c.originalIsSilent {
+				original.KillAll() // its VMs could run on, from their page cache
+			}
+
+			clone.boot(c.cloneCard)
+			if c.originalIsSilent {
+				clone.awaitProblem("agent_earlier_life_unfenced")
+			} else {
+				clone.wantInLog("came from a machine that is still running")
+				original.KillAll()
+			}
+			time.Sleep(4 * moment)
+			if w.isFenced(holder) || w.holds(holder) != 1 {
+				t.Fatal("the clone has ended the original's holds")
+			}
+		})
+	}
+}
