@@ -30,6 +30,10 @@ type gate struct {
 
 	wiped      uint8 // disks, in the shapes of gate_starts.go
 	rolledBack bool  // likewise
+
+	// Since a majority last stopped, the campaigns from coldFrom on must count this
+	// many cold starts, in the shapes of gate_marks.go.
+	coldFrom, coldStarts uint8
 }
 
 const (
@@ -50,6 +54,7 @@ type replica struct {
 	shuns       bool  // it has heard so, and ignores the replica that has left
 
 	restart uint8   // its number plus one, while the replica is at the gate
+	marked  bool    // at the gate, its log agrees with its mark
 	barrier entries // written for it since it stopped
 	runs    uint8   // the campaign, as a bit
 	voted   uint8   // for these campaigns
@@ -81,31 +86,40 @@ type shape struct {
 	oneByOne bool
 	// loses lets the disks lose committed writes, in these ways (gate_starts.go).
 	loses losses
+	// marks lets a replica resume by its mark (gate_marks.go).
+	marks bool
 }
 
 var shapes = map[string]shape{
-	"gate3":           {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"gate3busy":       {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
-	"gate5":           {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
-	"gate1to2":        {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
-	"gate3to4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
-	"gate4to3":        {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
-	"gateNew3":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
-	"gateNew4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"starts3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
-	"starts3old":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
-	"largeStarts4to3": {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
-	"largeStarts3to4": {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
-	"starts5":         {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
-	"largeNew4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"large3":          {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
-	"large3slow":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
-	"large5":          {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"large5terms":     {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
-	"large3to4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
-	"large3to4terms":  {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
-	"large4to3":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
-	"large4to5":       {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"gate3":             {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"gate3busy":         {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
+	"gate5":             {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
+	"gate1to2":          {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
+	"gate3to4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
+	"gate4to3":          {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"gateNew3":          {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
+	"gateNew4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"starts3":           {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"starts3old":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
+	"largeStarts4to3":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
+	"largeStarts3to4":   {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
+	"starts5":           {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"marks3":            {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, marks: true},
+	"marksStarts3":      {replicas: 3, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
+	"largeMarks3":       {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, marks: true},
+	"largeMarks5":       {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, marks: true},
+	"largeMarks3to4":    {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1, marks: true},
+	"largeMarks4to3":    {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, marks: true},
+	"largeMarksStarts3": {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
+	"largeNew4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"large3":            {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
+	"large3slow":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
+	"large5":            {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"large5terms":       {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
+	"large3to4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
+	"large3to4terms":    {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"large4to3":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
+	"large4to5":         {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
 }
 
 // start has a leader whose first entry is on every disk.
@@ -136,6 +150,7 @@ func (sh shape) next(s gate, emit step[gate]) {
 		} else {
 			sh.vouch(s, i, tidied)
 			sh.welcome(s, i, tidied)
+			sh.resume(s, i, tidied)
 		}
 		sh.muster(s, i, tidied)
 	}
@@ -336,7 +351,7 @@ func (sh shape) tidy(s gate) gate {
 func (r replica) rank() (rank uint64) {
 	rank = uint64(r.term)<<56 | uint64(r.floor)<<48 | uint64(r.log)<<40 | uint64(r.barrier)<<32 | uint64(r.acked)<<24 |
 		uint64(r.runs)<<20 | uint64(r.voted)<<16 | uint64(r.told)<<12 | uint64(r.restart)<<8
-	for i, flag := range [...]bool{r.odd, r.knows, r.shuns} {
+	for i, flag := range [...]bool{r.odd, r.knows, r.shuns, r.marked} {
 		if flag {
 			rank |= 1 << i
 		}

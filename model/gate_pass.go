@@ -13,7 +13,15 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 	}
 	r := &s.replicas[i]
 	s.restarts++
-	r.restart, r.runs, r.floor, r.shuns = s.restarts, 0, 0, false
+	r.restart = s.restarts
+	r.runs = 0
+	if sh.marks {
+		sh.noteOutage(&s)
+		sh.stopProcess(s, i, emit)
+		r.marked = is("anyLogResumes")
+	}
+	r.floor = 0
+	r.shuns = false
 	emit("restart", 0, false, s, "")
 	if sh.loses != 0 {
 		sh.lose(s, i, emit)
@@ -172,6 +180,7 @@ func (sh shape) admit(s *gate, i int, p pass) {
 		s.replicas[j].told &^= 1 << (r.restart - 1)
 	}
 	s.musters[r.restart-1], r.restart, r.barrier = pass{}, 0, 0
+	r.marked = false
 	if sh.loses != 0 && (r.log == 0 || r.refill != 0) && !is("partLogCounts") {
 		r.refill = p.floor
 	}

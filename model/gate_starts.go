@@ -94,6 +94,9 @@ func (s *gate) checkStarts(leader replica, e int) (violation string) {
 	if leader.term>>coldStartShift > 0 && s.restarts < 2 || leader.term>>eraShift > 0 && s.wiped < 2 {
 		return falseAlarm
 	}
+	if uint8(e/2) >= s.coldFrom && leader.term>>coldStartShift < s.coldStarts {
+		return warmOutage
+	}
 	for other := range 2 * int(s.stood) {
 		history := s.campaigns[other/2].log | 1<<(other/2*2)
 		if s.counted&^leader.log&(1<<other) == 0 || history&(1<<e) != 0 {

@@ -65,7 +65,7 @@ func (m Members) Supersedes(old Members) bool {
 	if len(old.Voters) == 0 {
 		return len(m.Voters) > 0
 	}
-	return Position{old.Forced, old.Version}.Before(Position{m.Forced, m.Version})
+	return old.Rank().Before(m.Rank())
 }
 
 // At returns the ID of a node's replica, or 0.
@@ -118,6 +118,8 @@ type Replica struct {
 	// Refill is its floor when it last started with a log that had been emptied and
 	// had not caught up since, or zero. Unlike BelowFloor, this outlasts a restart.
 	Refill Position `json:",omitzero"`
+	// Marked says that it is at the gate, and that its mark shows it to have forgotten nothing.
+	Marked bool `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
@@ -145,6 +147,8 @@ type Report struct {
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
+	// OutdatedMarks names the marks of other nodes that have since run without them.
+	OutdatedMarks []string `json:",omitempty"`
 }
 
 // A Node is what is known of one node.

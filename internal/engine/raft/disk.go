@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -79,6 +80,7 @@ func makeDir(dir string) error {
 // A disk is one replica's open files.
 type disk struct {
 	fuse *fuse.Fuse
+	mark *marks.Mark
 	log  *raftlog.Log
 	rows *rows.Rows
 }
@@ -87,13 +89,17 @@ type disk struct {
 // after an error, when it has what could be opened.
 func (k *keeper) openDisk(id uint64) (*disk, error) {
 	d, dir := &disk{fuse: fuse.New()}, k.replicaDir(id)
+	var err error
+	d.mark, err = k.e.marks.Mark(k.shard, id)
+	if err != nil {
+		return d, err
+	}
 	if err := makeDir(dir); err != nil {
 		return d, err
 	}
-	var err error
 	d.log, err = fuse.Get(d.fuse, func() (*raftlog.Log, error) {
 		return raftlog.Open(raftlog.Options{
-			Dir: dir, Group: k.group(), ID: id, Fuse: d.fuse, Log: k.log,
+			Dir: dir, Group: k.group(), ID: id, Mark: d.mark, Fuse: d.fuse, Log: k.log,
 			Flush: func() error { return d.rows.Flush() },
 			Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
 		})
@@ -139,7 +145,7 @@ func (d *disk) close() error {
 	if d.log != nil {
 		logErr = d.fuse.Finish(d.log.Close)
 	}
-	return errors.Join(rowsErr, logErr)
+	return errors.Join(rowsErr, logErr, d.mark.Close())
 }
 
 // passing reports whether a failure is the machine's, and says nothing about

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,6 +28,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -53,12 +55,15 @@ type tuning struct {
 	// rebuildRate is how many bytes of rows a node sends a second.
 	rebuildRate rate.Limit
 	space       func(dir string) (free, total uint64, err error)
+	// marksUnder is a directory on a tmpfs.
+	marksUnder string
 }
 
 var defaults = tuning{
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
 	rebuildRate: 48 << 20,
 	space:       diskSpace,
+	marksUnder:  marks.DefaultBase(),
 }
 
 // tick is how often the slow work is looked at. No commit waits for it.
@@ -70,6 +75,8 @@ type Engine struct {
 	tuning   tuning
 	self     gossip.Caller
 	lock     *os.File
+	marks    *marks.Dir
+	opened   time.Time
 	peers    *gossip.Peers
 	cache    *pebble.Cache
 	rebuilds *rate.Limiter
@@ -107,10 +114,11 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	e := &Engine{
-		opts: opts, tuning: tuning, lock: lock, keepers: map[ids.Shard]*keeper{},
+		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), keepers: map[ids.Shard]*keeper{},
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
+	e.openMarks()
 	e.peers, err = gossip.Open(gossip.Options{
 		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
 		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, Log: opts.Log,
@@ -119,12 +127,23 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		err = e.findReplicas()
 	}
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, e.marks.Close(), lock.Close())
 	}
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.Charter(founders[:min(opts.Config.Replicas, len(founders))]))
 	return e, nil
+}
+
+// openMarks carries on without marks if it must. Every restart then takes the gate.
+func (e *Engine) openMarks() {
+	var err error
+	e.marks, err = marks.Open(e.tuning.marksUnder, fmt.Sprint(e.self.Repository, " ", e.self.URL), e.opts.Dir)
+	if err != nil {
+		e.opts.Log.Warn("this node keeps no marks, so a restart beside a dead node will stop their shards; set RUNTIME_DIRECTORY to a directory on a tmpfs", "error", err)
+		e.marks = marks.None()
+	}
+	e.self.Marks = e.marks.ID()
 }
 
 // Run implements engine.Engine. No failure of a replica ends it. It closes the
@@ -158,7 +177,7 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	}
 	e.stopped.Store(true)
 	workers.Wait()
-	return e.lock.Close()
+	return errors.Join(e.marks.Close(), e.lock.Close())
 }
 
 // pause waits for news, or for a tick.
@@ -198,6 +217,7 @@ func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
+		OutdatedMarks: e.marks.Outdated(),
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

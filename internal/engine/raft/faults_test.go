@@ -44,13 +44,18 @@ func (c *testCluster) count(ctx context.Context, id ids.Shard) (acknowledged int
 }
 
 // Each round stops some nodes, or all, and spoils the disk of one.
-func TestFaultsUnderLoad(t *testing.T) {
+func TestFaultsUnderLoad(t *testing.T) { testFaultsUnderLoad(t, false) }
+
+func TestFaultsUnderLoadWithMarks(t *testing.T) { testFaultsUnderLoad(t, true) }
+
+func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(*seed, 0))
 	replicas := 3 + 2*int(*seed%2)
 	c := newCluster(t, replicas+1, 2, replicas)
 	c.tuning.checkpointEntries, c.tuning.keptCheckpoints = 100, 1
 	c.config.ReplaceAfter = time.Second
+	c.keepMarks = keepMarks
 	c.start(c.nodes...)
 	ctx, cancel := context.WithCancel(t.Context())
 	var load sync.WaitGroup

@@ -28,6 +28,7 @@ func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (clust
 	}
 	began, complained := time.Now(), time.Now()
 	for ctx.Err() == nil && !k.removed() {
+		_, waiting.marked = k.recall(d)
 		k.enter(waiting)
 		changed := k.e.peers.Changed()
 		select {
@@ -62,6 +63,20 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 	if k.members().At(k.e.self.URL) != k.id {
 		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
 	}
+	if memory, marked := k.recall(d); marked {
+		pass, err := k.e.peers.View().Resume(k.shard, k.e.self.URL, k.e.marks.ID(), memory, since)
+		if err == nil {
+			k.log.Info("the replica's log agrees with its mark, so it resumes")
+			return pass, nil
+		}
+		if errors.Is(err, cluster.ErrAsking) {
+			return pass, err
+		}
+		if errors.Is(err, cluster.ErrOutdatedMark) {
+			k.log.Warn("the replica cannot use its mark", "why", err)
+			return pass, errors.Join(err, d.mark.Erase())
+		}
+	}
 	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
 		if pass, err := k.askToVouch(ctx); err == nil || gently {
 			return pass, err
@@ -79,6 +94,14 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 		return cluster.Pass{}, err
 	}
 	return k.muster(ctx, k.e.peers.View(), since)
+}
+
+// recall returns what the replica's last run had in memory, if it has forgotten nothing.
+func (k *keeper) recall(d *disk) (cluster.Memory, bool) {
+	if k.damage != nil {
+		return cluster.Memory{}, false
+	}
+	return d.log.Recall()
 }
 
 // muster returns a pass whose term also says what kind of start this is. Every
@@ -228,5 +251,8 @@ func (k *keeper) override(d *disk) error {
 		}
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
+	if err := d.mark.Erase(); err != nil {
+		return err
+	}
 	return d.log.Force(o.Term, d.rows.Applied(), keep)
 }

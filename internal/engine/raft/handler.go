@@ -49,7 +49,12 @@ func (e *Engine) Handler() http.Handler {
 		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		switch theirs := gossip.CallerOf(req).Repository; {
+		caller := gossip.CallerOf(req)
+		// This comes before any answer, so every voter that a muster has heard knows who asked.
+		if caller.Marks != "" && caller.Repository == e.self.Repository {
+			e.marks.Meet(caller.URL, caller.Marks)
+		}
+		switch theirs := caller.Repository; {
 		case e.stopped.Load():
 			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
 		case theirs != e.self.Repository && req.URL.Path != statusPath:

@@ -41,6 +41,7 @@ type phase struct {
 	id      uint64
 	state   cluster.State
 	why     string
+	marked  bool // see cluster.Replica.Marked
 	disk    *disk
 	replica *replica
 }
@@ -71,11 +72,17 @@ func (k *keeper) enter(next phase) {
 }
 
 func (k *keeper) status() (status cluster.Replica) {
-	heard := k.members().Version
+	members := k.members()
+	heard := members.Version
 	now := k.phase.Load()
 	if now.disk != nil {
 		status = now.disk.status()
+		// A muster may count on this, so a replica that resumes must not have forgotten it.
+		if err := now.disk.mark.Hear(members.Rank()); err != nil {
+			heard = 0
+		}
 	}
+	status.Marked = now.marked
 	if now.replica != nil {
 		now.replica.describe(&status)
 	}
@@ -97,17 +104,20 @@ func (k *keeper) removed() bool {
 
 func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 	retryAfter := firstRetry
+	since := k.e.opened
 	for ctx.Err() == nil {
 		changed := k.e.peers.Changed()
 		if k.id == 0 {
 			k.id = k.members().At(k.e.self.URL)
+			since = time.Now()
 		}
 		if k.id == 0 {
 			k.dropAside()
 			pause(ctx, changed)
 			continue
 		}
-		err := k.live(ctx, lead)
+		err := k.live(ctx, lead, since)
+		since = time.Now()
 		if err == nil || errors.Is(err, errRestart) || ctx.Err() != nil {
 			continue
 		}
@@ -117,6 +127,7 @@ func (k *keeper) run(ctx context.Context, lead engine.Lead) {
 		}
 		k.blame(err)
 		k.awaitRetry(ctx, retryAfter)
+		since = time.Now()
 	}
 }
 
@@ -150,9 +161,9 @@ func (k *keeper) blame(err error) {
 	k.failedAt = time.Now()
 }
 
-// live is one run of a replica, from opening its files to closing them.
-func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
-	since := time.Now()
+// live is one run of a replica, from opening its files to closing them. since is a
+// time after the last run ended.
+func (k *keeper) live(ctx context.Context, lead engine.Lead, since time.Time) error {
 	k.enter(phase{state: cluster.Opening})
 	d, err := k.openDisk(k.id)
 	defer func() { k.close(d) }()
@@ -192,7 +203,12 @@ func (k *keeper) live(ctx context.Context, lead engine.Lead) error {
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
-	return r.run(ctx, lead, since)
+	err = r.run(ctx, lead, since)
+	if err != nil && !errors.Is(err, errRestart) && !passing(err) {
+		// The cause may be a leader that remembers more than the log has, and the gate cures that.
+		return errors.Join(err, d.mark.Erase())
+	}
+	return err
 }
 
 func (k *keeper) close(d *disk) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 )
 
 // ErrBelowFloor stops a replica that elected itself by a list in which it is
@@ -28,7 +29,8 @@ var ErrBelowFloor = errors.New("stood for election before it had caught up")
 // Options configure a Log.
 type Options struct {
 	Dir       string
-	Group, ID uint64 // Dragonboat's names for the shard and the replica
+	Group, ID uint64      // Dragonboat's names for the shard and the replica
+	Mark      *marks.Mark // follows the log, from Admit on
 	Fuse      *fuse.Fuse
 	Log       *slog.Logger
 	// Flush makes the rows durable, so that the log need not replay them.
@@ -157,20 +159,43 @@ func (l *Log) save(u pb.Update) error {
 		u.State = l.state
 	}
 	// A leader sends entries while it writes them, so they are reported as early.
-	before := l.roll.members.Version
+	before := l.promised()
 	l.follow(u)
 	l.roll.commit(l.state.Commit)
-	changed := l.roll.members.Version != before
+	after := l.promised()
+	changed := after.Version != before.Version
 	if changed {
 		l.opts.Learn(l.members())
 	}
 	l.mu.Unlock()
-	if err := l.tan.SaveRaftState([]pb.Update{u}, 1); err != nil || !changed {
+	if err := l.opts.Mark.Move(before, after); err != nil {
 		return err
 	}
-	// A committed member list must outlast a power cut. Removing nothing is the
-	// only way to have Tan sync.
-	return l.tan.RemoveEntriesTo(l.opts.Group, l.opts.ID, 0)
+	if err := l.tan.SaveRaftState([]pb.Update{u}, 1); err != nil {
+		return err
+	}
+	if changed {
+		// A committed member list must outlast a power cut. Removing nothing is the
+		// only way to have Tan sync.
+		if err := l.tan.RemoveEntriesTo(l.opts.Group, l.opts.ID, 0); err != nil {
+			return err
+		}
+	}
+	// Dragonboat sends no vote or acknowledgement, and counts none of its own, until this returns.
+	return l.opts.Mark.Move(after, after)
+}
+
+// promised returns the part of the log's state that its mark keeps. The caller holds mu.
+func (l *Log) promised() marks.State {
+	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.end, Version: l.roll.members.Version}
+}
+
+// Recall returns what the replica's last run had in memory, if its mark shows that
+// the log is as that run left it.
+func (l *Log) Recall() (cluster.Memory, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.opts.Mark.Recall(l.promised())
 }
 
 func (l *Log) saveOwn(state pb.State, entries []pb.Entry) error {
@@ -233,12 +258,19 @@ func (l *Log) Admit(pass cluster.Pass) error {
 	l.mu.Unlock()
 	now := l.Status()
 	err := l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
-	if err != nil || now.Log.Index > 0 && !now.Log.Before(now.Refill) {
+	if err != nil {
 		return err
 	}
-	// The term comes first. A lower floor can end a refill, and only the term then
-	// says that commits may be lost.
-	return l.setRefill(pass.Floor)
+	if now.Log.Index == 0 || now.Log.Before(now.Refill) {
+		// The term comes first. A lower floor can end a refill, and only the term then
+		// says that commits may be lost.
+		if err := l.setRefill(pass.Floor); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.opts.Mark.Admit(l.promised(), pass.Floor)
 }
 
 // Floor returns the floor of the replica's pass.

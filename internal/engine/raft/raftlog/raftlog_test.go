@@ -12,12 +12,13 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 )
 
 func openLog(dir string) (*Log, error) {
 	f := fuse.New()
 	return fuse.Get(f, func() (*Log, error) {
-		return Open(Options{Dir: dir, Group: 1, ID: 1, Fuse: f, Log: slog.Default(), Learn: func(cluster.Members) {}})
+		return Open(Options{Dir: dir, Group: 1, ID: 1, Mark: new(marks.Mark), Fuse: f, Log: slog.Default(), Learn: func(cluster.Members) {}})
 	})
 }
 
