@@ -20,9 +20,10 @@ func (sh shape) stopProcess(s gate, i int, emit step[gate]) {
 	emit("stopProcess", 0, false, s, "")
 }
 
-// noteOutage records what later campaigns must count, if no majority runs.
+// noteOutage records what later campaigns must count, if no majority runs. A replica
+// that the others are vouching for counts as running, since its pass may be on its way.
 func (sh shape) noteOutage(s *gate) {
-	if sh.loses == 0 || sh.majority(s, false, func(r replica) bool { return r.restart == 0 }) {
+	if sh.loses == 0 || sh.majority(s, false, func(r replica) bool { return r.restart == 0 || r.barrier != 0 }) {
 		return
 	}
 	// Only the first outage is checked, since a loss may take the count back.

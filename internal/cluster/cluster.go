@@ -99,7 +99,7 @@ type Replica struct {
 	State State
 	Why   string `json:",omitempty"` // it does not run
 	// Stopped is for how long it has not run while its shard had a leader, added up
-	// since it was last ready. It is 0 while it runs.
+	// since it was last ready. It is 0 while it runs, unless its disk hangs.
 	Stopped time.Duration `json:",omitempty"`
 
 	Term    uint64

@@ -92,7 +92,7 @@ func (v View) CatchingUp(shard ids.Shard) bool {
 // least, and how much that is.
 func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
 	for id, url := range v.Members[shard].Voters {
-		if url == except || !v.replica(shard, id, url).Ready {
+		if url == except || v.Nodes[url].Stopping || !v.replica(shard, id, url).Ready {
 			continue
 		}
 		recent := v.Fitness(url).Recent

@@ -82,7 +82,8 @@ type Engine interface {
 	Run(ctx context.Context, lead Lead) error
 
 	// Leave is called at a clean stop, while Run still works and the node still
-	// answers. It marks this node as stopping, and returns within a second with the
+	// answers. It marks this node as stopping, and hands over the shards that can go
+	// on without it, if the engine is able to. It returns within two seconds with the
 	// shards that lose their majority when the stopping nodes are gone. If all nodes
 	// stop at once, those that return a shard are a majority of it until one of them
 	// ends its Run. A node that does not answer in time counts as gone.

@@ -55,6 +55,8 @@ type tuning struct {
 	// rebuildRate is how many bytes of rows a node sends a second.
 	rebuildRate rate.Limit
 	space       func(dir string) (free, total uint64, err error)
+	// A write that takes hangAfter counts as hung.
+	hangAfter time.Duration
 	// marksUnder is a directory on a tmpfs.
 	marksUnder string
 }
@@ -63,6 +65,7 @@ var defaults = tuning{
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
 	rebuildRate: 48 << 20,
 	space:       diskSpace,
+	hangAfter:   10 * time.Second,
 	marksUnder:  marks.DefaultBase(),
 }
 
@@ -87,6 +90,7 @@ type Engine struct {
 	rejoined atomic.Bool
 	// lastFailing is when a replica was last seen to have been stopped for replace_after.
 	lastFailing atomic.Pointer[time.Time]
+	elected     [ids.MaxShards]atomic.Pointer[newLeader]
 
 	mu      sync.Mutex
 	keepers map[ids.Shard]*keeper
@@ -244,19 +248,6 @@ func (e *Engine) Rejoined() error {
 	return nil
 }
 
-// leavePatience is how long a stopping node waits for the others' reports.
-const leavePatience = 800 * time.Millisecond
-
-// Leave implements engine.Engine. The node asks the others only after it has marked
-// itself, so of two that stop at once, at least one knows of the other.
-func (e *Engine) Leave(ctx context.Context) []ids.Shard {
-	e.stopping.Store(true)
-	e.peers.Announce()
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
-	defer cancel()
-	return e.peers.Poll(ctx).StoppedBy(e.self.URL)
-}
-
 // SetFitness implements engine.Engine.
 func (e *Engine) SetFitness(f cluster.Fitness) {
 	e.mu.Lock()
@@ -269,7 +260,23 @@ func (e *Engine) SetFitness(f cluster.Fitness) {
 }
 
 // Leader implements engine.Engine.
-func (e *Engine) Leader(id ids.Shard) string { return e.peers.Leader(id) }
+func (e *Engine) Leader(id ids.Shard) string {
+	if id < ids.MaxShards {
+		if news := e.elected[id].Load(); news != nil && time.Since(news.at) < gossipLag {
+			return news.url
+		}
+	}
+	return e.peers.Leader(id)
+}
+
+// A newLeader is one that this node's replica has begun to follow. The replica hears
+// of it first, and is believed until gossip has had gossipLag to catch up.
+type newLeader struct {
+	url string
+	at  time.Time
+}
+
+const gossipLag = 200 * time.Millisecond
 
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string {

@@ -8,6 +8,7 @@ import (
 	pb "github.com/lni/dragonboat/v4/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
 // allow sees each message, in or out. Raft expects to lose any, so dropping one
@@ -16,27 +17,25 @@ import (
 // It enforces the floor: the replica neither hears nor sends a request for
 // votes on behalf of a log that may lack what it once acknowledged. It also sends
 // nothing to a removed replica, which a muster counts on. The rest only saves
-// time (journal/failover.md).
+// time or space (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
 	if m.To != r.id && r.k.members().Removed(m.To) {
 		return false
 	}
 	switch m.Type {
 	case pb.RequestVote, pb.RequestPreVote:
-		c := candidacy{m.From, cluster.Position{Term: m.LogTerm, Index: m.LogIndex}, time.Now()}
-		if c.log.Before(r.log.Floor()) {
-			return false
-		}
-		if m.Type == pb.RequestPreVote && m.From == r.id {
-			r.stood.Store(new(c))
-		} else if m.Type == pb.RequestPreVote {
-			return !r.stood.Load().beats(c)
-		}
+		return r.allowCandidate(m)
 	case pb.Propose:
 		return false // a deposed arbiter's Begin would end its successor's epoch
+	case wire.Pulse:
+		r.noteLeader(m)
+		return m.From == r.id // Dragonboat has no use for it
 	case pb.Replicate:
+		r.noteLeader(m)
 		r.leaderCommit.Store(m.Commit)
+		return m.From == r.id || len(m.Entries) == 0 || !r.backlog.full.Load()
 	case pb.Heartbeat:
+		r.noteLeader(m)
 		r.heardLeader.Store(true)
 	case pb.ReplicateResp:
 		if m.To == r.id && !m.Reject && m.LogIndex > 0 {
@@ -47,11 +46,44 @@ func (r *replica) allow(m *pb.Message) bool {
 		// each answer the leader would read it the same part of the log again.
 		if m.To == r.id {
 			p := r.progress(m.From)
-			if p.silence() < raftTickMillis*time.Millisecond {
+			if p.silence() < raftTick/4 {
 				return false
 			}
 			p.answered.Store(new(time.Now()))
 		}
+	}
+	return true
+}
+
+func (r *replica) noteLeader(m *pb.Message) {
+	if m.To == r.id {
+		r.detector.heard(time.Now(), m.From, m.Term)
+	}
+}
+
+// allowCandidate sees each request for a vote or a pre-vote.
+func (r *replica) allowCandidate(m *pb.Message) bool {
+	c := candidacy{m.From, cluster.Position{Term: m.LogTerm, Index: m.LogIndex}, time.Now()}
+	if c.log.Before(r.log.Floor()) {
+		return false
+	}
+	if m.From == r.id {
+		if m.Type == pb.RequestPreVote {
+			r.stood.Store(new(c))
+		}
+		return true
+	}
+	if m.Type == pb.RequestPreVote && r.stood.Load().beats(c) {
+		return false
+	}
+	if leader, _ := r.follows(); leader == r.id || !r.detector.suspects(c.at) {
+		return true // and Dragonboat ignores it while it has a leader
+	}
+	// Dragonboat would stay loyal to the silent leader for its own, longer timeout.
+	// It makes an exception for a candidate that names itself here.
+	m.Hint = m.From
+	if !c.log.Before(r.log.Status().Log) {
+		r.detector.postpone(c.at.Add(firstPreVoteRetry))
 	}
 	return true
 }

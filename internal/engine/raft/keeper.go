@@ -46,6 +46,9 @@ type phase struct {
 	replica *replica
 }
 
+// stopped reports whether the replica does not run, or runs and is stuck on its disk.
+func (p *phase) stopped() bool { return p.state != cluster.Running || p.replica.hang.hung.Load() }
+
 // errRestart ends a replica's run although nothing is wrong with its data.
 var errRestart = errors.New("the replica has to stop")
 
@@ -87,7 +90,7 @@ func (k *keeper) status() (status cluster.Replica) {
 		now.replica.describe(&status)
 	}
 	status.ID, status.State, status.Why, status.Heard = now.id, now.state, now.why, heard
-	if now.state != cluster.Running {
+	if now.stopped() {
 		status.Stopped = time.Duration(k.stopped.Load())
 		status.Why = k.whyStopped(now)
 	}

@@ -28,11 +28,12 @@ func (e *Engine) watchReplicas(elapsed time.Duration) {
 // replica has to wait too.
 func (k *keeper) countStoppedTime(elapsed time.Duration) {
 	now := k.phase.Load()
+	hung := now.replica != nil && now.replica.watchForHang(elapsed)
 	switch {
-	case now.id == 0 || now.replica != nil && now.replica.ready.Load():
+	case now.id == 0 || now.replica != nil && now.replica.ready.Load() && !hung:
 		k.stopped.Store(0)
 		k.failure.Store(nil)
-	case now.state != cluster.Running && k.e.Leader(k.shard) != "":
+	case now.stopped() && k.e.Leader(k.shard) != "":
 		stopped := time.Duration(k.stopped.Add(int64(elapsed)))
 		if stopped >= k.e.opts.Config.ReplaceAfter {
 			k.e.lastFailing.Store(new(time.Now()))
@@ -51,6 +52,8 @@ func (e *Engine) failing() bool {
 func (k *keeper) whyStopped(now *phase) string {
 	failure := k.failure.Load()
 	switch {
+	case now.state == cluster.Running:
+		return "it has stopped, because " + errHung.Error()
 	case k.e.room.Load() == exhausted:
 		return "it has stopped, because its node's disk is full; free some space"
 	case now.why == "" && failure != nil:
@@ -61,8 +64,13 @@ func (k *keeper) whyStopped(now *phase) string {
 
 func (k *keeper) reportFailure() {
 	key := fmt.Sprint("replica of shard ", k.shard)
+	now := k.phase.Load()
 	failure := k.failure.Load()
-	if failure == nil || k.phase.Load().state == cluster.Running {
+	if now.replica != nil && now.replica.hang.hung.Load() {
+		failure = &errHung
+		k.failure.Store(failure) // it may never get as far as closing its files
+	}
+	if failure == nil || !now.stopped() {
 		k.e.opts.Health.Clear(key)
 		return
 	}

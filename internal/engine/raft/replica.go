@@ -22,12 +22,13 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
-// Raft's clock. A follower stands for election after 0.3 to 0.6 s of silence.
-// Package wire speaks for a replica that only waits for its disk.
+// Dragonboat's clock is slow, because each tick costs an idle node CPU. A leader that
+// hears no majority steps down after 0.5 to 1 s. It is the detector that notices a
+// dead leader, and much sooner.
 const (
-	raftTickMillis = 25
-	heartbeatTicks = 2
-	electionTicks  = 12
+	raftTick       = 100 * time.Millisecond
+	heartbeatTicks = 1
+	electionTicks  = 5
 )
 
 // A replica is ready to lead or to be promoted once it has been within
@@ -45,6 +46,8 @@ type replica struct {
 	host      *dragonboat.NodeHost
 	user      dragonboat.INodeUser
 	transport *wire.Transport
+	detector  *detector
+	started   time.Time
 
 	leader       atomic.Pointer[raftio.LeaderInfo]
 	leaderCommit atomic.Uint64
@@ -62,6 +65,9 @@ type replica struct {
 	audit     audit
 	retention retention
 	meter     meter
+	backlog   backlog
+	hang      hang
+	lastFault error // inside Dragonboat, in any replica, when tend last looked
 }
 
 func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
@@ -73,9 +79,12 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 		return nil, fmt.Errorf("reading which replicas differ: %w", err)
 	}
 	r.leader.Store(new(raftio.LeaderInfo))
+	r.started = time.Now()
+	r.lastFault = fuse.LastFault()
+	r.detector = newDetector(r.started, d.log.Status().Term)
 	r.transport = wire.New(wire.Options{
 		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
-		Allow: r.allow, Leader: r.follows, Export: r.export, Install: r.install,
+		Allow: r.allow, HangUp: r.detector.hangUp, Leader: r.follows, Export: r.export, Install: r.install,
 	})
 	var err error
 	if r.host, err = fuse.Get(d.fuse, r.newHost); err != nil {
@@ -101,7 +110,7 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 
 func (r *replica) newHost() (*dragonboat.NodeHost, error) {
 	return dragonboat.NewNodeHost(config.NodeHostConfig{
-		NodeHostDir: "/host", RaftAddress: r.k.e.self.URL, RTTMillisecond: raftTickMillis,
+		NodeHostDir: "/host", RaftAddress: r.k.e.self.URL, RTTMillisecond: uint64(raftTick.Milliseconds()),
 		MaxSendQueueSize: 128 << 20, MaxReceiveQueueSize: 256 << 20,
 		RaftEventListener: r,
 		Expert: config.ExpertConfig{
@@ -126,6 +135,11 @@ func (r *replica) stop() error {
 func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
 	r.leader.Store(&info)
 	r.log.Leads.Store(info.LeaderID == r.id)
+	var news *newLeader
+	if url := r.k.members().Voters[info.LeaderID]; url != "" && info.LeaderID != r.id {
+		news = &newLeader{url, time.Now()}
+	}
+	r.k.e.elected[r.k.shard].Store(news)
 	wake(r.elected)
 }
 
@@ -147,7 +161,8 @@ func (r *replica) describe(status *cluster.Replica) {
 	if s := r.leading.Load(); s != nil && s.term >= status.Term {
 		status.Leads, status.Term, status.Settled = true, s.term, time.Since(s.began) > warmUp
 	}
-	status.Ready, status.Load = r.ready.Load(), int(r.meter.rate.Load())
+	status.Ready = r.ready.Load() && !r.hang.hung.Load()
+	status.Load = int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {
 		status.Digest = digests[len(digests)-1].Digest
 	}
@@ -156,12 +171,13 @@ func (r *replica) describe(status *cluster.Replica) {
 // run does the replica's slow work until it must stop, and stops it.
 func (r *replica) run(ctx context.Context, lead engine.Lead, since time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var follower sync.WaitGroup
-	follower.Go(func() { r.follow(ctx, lead) })
+	var workers sync.WaitGroup
+	workers.Go(func() { r.follow(ctx, lead) })
+	workers.Go(func() { r.watchLeader(ctx) })
 	err := r.tend(ctx, since)
 	cancel()
 	r.transport.Cut()
-	follower.Wait()
+	workers.Wait()
 	r.k.enter(phase{state: cluster.Opening})
 	return cmp.Or(err, r.stop())
 }
@@ -195,6 +211,11 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 			r.k.e.peers.Announce()
 		}
 		r.meter.note(now, r.log.Written(), r.ready.Load())
+		r.backlog.note(r.log.Status(), r.log.Written(), r.rows.Applied(), 2*r.k.e.tuning.checkpointBytes)
+		if fault := fuse.LastFault(); fault != r.lastFault {
+			r.lastFault = fault
+			go r.checkWorkers(ctx, fault)
+		}
 		// The log that set the floor may have been lost since. The replica then goes
 		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {

@@ -25,7 +25,7 @@ const (
 	resignRetry  = time.Second
 	// An heir has answered a heartbeat this recently. Gossip takes seconds to
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
-	heirHeard = 150 * time.Millisecond
+	heirHeard = 250 * time.Millisecond
 
 	changePatience = time.Second
 	planEvery      = 500 * time.Millisecond
@@ -45,8 +45,16 @@ func (st *steward) work(view cluster.View) {
 	if s == nil {
 		return
 	}
+	stopping := st.k.e.stopping.Load()
 	if st.resign.Swap(0) == s.term {
-		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "a replica is at the start gate")
+		why := "a replica is at the start gate"
+		if stopping {
+			why = "the node is stopping"
+		}
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, why)
+		return
+	}
+	if stopping {
 		return
 	}
 	if st.k.shard == 0 {

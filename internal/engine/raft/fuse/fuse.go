@@ -1,9 +1,10 @@
 // Package fuse confines a failure to the replica that had it.
 //
 // Dragonboat, Tan and Pebble answer a bad or full disk by ending the process,
-// from goroutines of their own, where nothing can recover. They all ask a
-// logger to do it, though. Ours blows the replica's fuse and halts that one
-// goroutine for good, so that it never acts on what it failed to do.
+// from goroutines of their own, where nothing can recover. So the files, logs and
+// loggers that a replica hands to them never return such an error. They blow the
+// replica's fuse and halt that one goroutine for good, so that it never acts on
+// what it failed to do.
 package fuse
 
 import (
@@ -11,12 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"regexp"
+	"runtime"
 	"runtime/debug"
-	"runtime/pprof"
-	"strconv"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,22 +25,15 @@ var ErrClosed = errors.New("the replica has stopped")
 
 // A Fuse belongs to one run of one replica.
 type Fuse struct {
-	name   string
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	closed atomic.Bool
 }
 
-var (
-	serial atomic.Uint64
-	fuses  sync.Map // by name
-)
-
 // New returns a fuse that is whole.
 func New() *Fuse {
-	f := &Fuse{name: strconv.FormatUint(serial.Add(1), 10)}
-	f.ctx, f.cancel = context.WithCancelCause(pprof.WithLabels(context.Background(), pprof.Labels("fuse", f.name)))
-	fuses.Store(f.name, f)
+	f := new(Fuse)
+	f.ctx, f.cancel = context.WithCancelCause(context.Background())
 	return f
 }
 
@@ -66,7 +56,6 @@ func (f *Fuse) Err() error { return context.Cause(f.ctx) }
 func (f *Fuse) Close() {
 	f.closed.Store(true)
 	f.Blow(ErrClosed)
-	fuses.Delete(f.name)
 }
 
 // Fence halts its caller if the fuse is closed. What is left of a failed
@@ -77,8 +66,8 @@ func (f *Fuse) Fence() {
 	}
 }
 
-// Do runs work in a goroutine that belongs to the fuse, as will all that it
-// starts. It returns early if the fuse blows. A panic blows it.
+// Do runs work in a goroutine that may be halted.
+// It returns early if the fuse blows. A panic blows it.
 func (f *Fuse) Do(work func() error) error {
 	select {
 	case err := <-f.start(work):
@@ -121,9 +110,15 @@ func (f *Fuse) Finish(work func() error) error {
 func (f *Fuse) start(work func() error) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		pprof.SetGoroutineLabels(f.ctx)
+		returned := false
+		defer func() {
+			if !returned { // a library has ended this goroutine
+				f.Blow(LastFault())
+			}
+		}()
 		defer f.Catch()
 		done <- work()
+		returned = true
 	}()
 	return done
 }
@@ -152,6 +147,9 @@ func (libraryLog) Errorf(format string, args ...any) {
 	slog.Debug("dragonboat: " + fmt.Sprintf(format, args...))
 }
 
+// Panicf is called when Dragonboat or Tan finds one of its own rules broken. The logger
+// is shared by the whole process, so it cannot tell whose failure that is. It ends the
+// goroutine, and each replica then checks whether it has lost one.
 func (libraryLog) Panicf(format string, args ...any) {
 	err := fmt.Errorf("dragonboat: "+format, args...)
 	if len(args) == 1 {
@@ -159,35 +157,17 @@ func (libraryLog) Panicf(format string, args ...any) {
 			err = fmt.Errorf("dragonboat: %w", cause)
 		}
 	}
-	asking.Lock()
-	name := ownFuse()
-	asking.Unlock()
-	if name == "" {
-		panic(err)
-	}
-	if f, ok := fuses.Load(name); ok {
-		f.(*Fuse).Blow(err)
-	}
-	select {}
+	slog.Error("a replica's library has failed", "error", err.Error())
+	lastFault.Store(&err)
+	runtime.Goexit()
 }
 
-var (
-	asking sync.Mutex // only one goroutine is in ownFuse
-	label  = regexp.MustCompile(`# labels: .*"fuse":"(\d+)"`)
-)
+var lastFault atomic.Pointer[error]
 
-// ownFuse returns the name of the calling goroutine's fuse, or "". The logger
-// is shared by the whole process, but goroutines inherit profiling labels, and
-// a profile shows them.
-func ownFuse() string {
-	var profile strings.Builder
-	if pprof.Lookup("goroutine").WriteTo(&profile, 1) != nil {
-		return ""
+// LastFault returns the latest failure inside Dragonboat or Tan, of any replica, or nil.
+func LastFault() error {
+	if err := lastFault.Load(); err != nil {
+		return *err
 	}
-	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
-		if match := label.FindStringSubmatch(stack); match != nil && strings.Contains(stack, "fuse.ownFuse") {
-			return match[1]
-		}
-	}
-	return ""
+	return nil
 }

@@ -49,7 +49,8 @@ type Log struct {
 	tan      raftio.ILogDB
 	snapshot pb.Snapshot // the one that the log was opened with
 
-	writing sync.Mutex // Tan syncs outside its own lock
+	writing    sync.Mutex                // Tan syncs outside its own lock
+	writeBegan atomic.Pointer[time.Time] // nil between writes
 
 	mu      sync.Mutex
 	state   pb.State
@@ -142,12 +143,22 @@ func (l *Log) hold(work string) (release func()) {
 	l.writing.Lock()
 	l.opts.Fuse.Fence()
 	began := time.Now()
+	l.writeBegan.Store(&began)
 	return func() {
+		l.writeBegan.Store(nil)
 		l.writing.Unlock()
 		if took := time.Since(began); took > slowWrite {
 			l.opts.Log.Warn("the log's disk was slow", "work", work, "took", took)
 		}
 	}
+}
+
+// WriteTakes returns for how long the present write has been under way, or 0.
+func (l *Log) WriteTakes() time.Duration {
+	if began := l.writeBegan.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
 }
 
 // save writes an update, and syncs it unless only the commit index changed.

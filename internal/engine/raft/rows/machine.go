@@ -101,9 +101,17 @@ type machine struct{ r *Rows }
 
 func (m machine) Open(<-chan struct{}) (uint64, error) { return m.r.Applied(), nil }
 
+// Update halts instead of failing, since Dragonboat would not say whose error it was.
 func (m machine) Update(entries []sm.Entry) ([]sm.Entry, error) {
-	r := m.r
-	defer r.opts.Fuse.Catch()
+	defer m.r.opts.Fuse.Catch()
+	entries, err := m.r.update(entries)
+	if err != nil {
+		m.r.opts.Fuse.Halt(err)
+	}
+	return entries, nil
+}
+
+func (r *Rows) update(entries []sm.Entry) ([]sm.Entry, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	db, err := r.use()

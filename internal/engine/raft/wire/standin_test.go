@@ -44,10 +44,19 @@ func TestAStandInSpeaksOnlyForAWhileAndPromisesNothing(t *testing.T) {
 			if len(sent) != signs || (signs > 0) != (test.want != nil) {
 				t.Fatalf("%s gave %d signs of life in time, and %d in all", name, signs, len(sent))
 			}
+			pulses := 0
 			for range signs {
-				if got := <-sent; !reflect.DeepEqual(&got, test.want) {
+				got := <-sent
+				if got.Type == Pulse {
+					got.Type = pb.Heartbeat // it must be as empty, and come only from a leader
+					pulses++
+				}
+				if !reflect.DeepEqual(&got, test.want) {
 					t.Errorf("%s sent %+v", name, got)
 				}
+			}
+			if signs > 0 && pulses == signs {
+				t.Errorf("%s sent only pulses, which Raft does not hear", name)
 			}
 		})
 	}

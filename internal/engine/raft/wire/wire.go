@@ -38,8 +38,10 @@ type Options struct {
 	Fuse   *fuse.Fuse
 	Log    *slog.Logger
 
-	// Allow sees each message, on its way in or out, and may have it dropped.
+	// Allow sees each message, on its way in or out, and may change it or have it dropped.
 	Allow func(*pb.Message) bool
+	// HangUp is told when a connection that has brought a replica's messages ends.
+	HangUp func(replica uint64)
 	// Leader returns whom the replica takes for the leader, or 0.
 	Leader func() (id, term uint64)
 	// Export and Install move the rows, ahead of each of Dragonboat's snapshots.
@@ -102,7 +104,13 @@ func (t *Transport) deliver(handle func() error) error {
 }
 
 func (t *Transport) allowed(messages []pb.Message) []pb.Message {
-	return slices.DeleteFunc(messages, func(m pb.Message) bool { return !t.opts.Allow(&m) })
+	kept := messages[:0]
+	for i := range messages {
+		if t.opts.Allow(&messages[i]) {
+			kept = append(kept, messages[i])
+		}
+	}
+	return kept
 }
 
 // ServeHTTP takes a connection from a peer's Transport.
@@ -119,6 +127,12 @@ func (t *Transport) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (t *Transport) receive(in *receiver) error {
+	var from uint64
+	defer func() {
+		if from != 0 {
+			t.opts.HangUp(from)
+		}
+	}()
 	for {
 		kind, payload, err := in.next()
 		if err != nil {
@@ -131,7 +145,13 @@ func (t *Transport) receive(in *receiver) error {
 		if err := batch.Unmarshal(payload); err != nil {
 			return err
 		}
+		if len(batch.Requests) > 0 {
+			from = batch.Requests[0].From
+		}
 		batch.Requests = t.allowed(batch.Requests)
+		if len(batch.Requests) == 0 {
+			continue
+		}
 		if err := t.deliverMessages(batch); err != nil {
 			return err
 		}
@@ -152,11 +172,20 @@ func (t *Transport) deliverMessages(batch pb.MessageBatch) error {
 // Committed tells this replica that its log is committed up to an index, by a
 // heartbeat from nobody.
 func (t *Transport) Committed(group, id, index uint64) {
+	t.deliverOwn(pb.Message{Type: pb.Heartbeat, ShardID: group, To: id, Commit: index})
+}
+
+// Tick moves this replica's election timer on by some ticks. now is the number of
+// real ticks so far, by which Dragonboat goes on timing its requests.
+func (t *Transport) Tick(group, id uint64, ticks int, now uint64) {
+	tick := pb.Message{Type: pb.LocalTick, ShardID: group, From: id, To: id, Hint: now}
+	t.deliverOwn(slices.Repeat([]pb.Message{tick}, ticks)...)
+}
+
+func (t *Transport) deliverOwn(messages ...pb.Message) {
 	const defaultDeployment = 1
-	_ = t.deliverMessages(pb.MessageBatch{ // it fails only if the replica is stopping
-		BinVer: raftio.TransportBinVersion, DeploymentId: defaultDeployment,
-		Requests: []pb.Message{{Type: pb.Heartbeat, ShardID: group, To: id, Commit: index}},
-	})
+	batch := pb.MessageBatch{BinVer: raftio.TransportBinVersion, DeploymentId: defaultDeployment, Requests: messages}
+	_ = t.deliverMessages(batch) // it fails only if the replica is stopping
 }
 
 // insist repeats a leader's request to take over. Dragonboat ignores it unless

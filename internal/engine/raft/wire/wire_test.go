@@ -21,7 +21,7 @@ import (
 func TestAStalledConnectionIsRedialled(t *testing.T) {
 	opts := Options{
 		Path: "/raft", Header: http.Header{}, Fuse: fuse.New(), Log: slog.New(slog.DiscardHandler),
-		Allow: func(*pb.Message) bool { return true }, Leader: func() (uint64, uint64) { return 0, 0 },
+		Allow: func(*pb.Message) bool { return true }, HangUp: func(uint64) {}, Leader: func() (uint64, uint64) { return 0, 0 },
 	}
 	from, to := New(opts), New(opts)
 	defer from.Close()

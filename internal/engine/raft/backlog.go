@@ -1,0 +1,35 @@
+package raft
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+)
+
+// A backlog measures the entries that a replica has taken and not yet applied. They
+// stay in its memory and its log, so a follower that applies too slowly must stop
+// taking more. It then lags like one with a slow network, and is rebuilt if the
+// leader's log no longer reaches it.
+type backlog struct {
+	full atomic.Bool
+
+	// The rest belongs to note.
+	sizes   []logSize // at indexes that have not been applied, oldest first
+	applied uint64    // the size at the last one that has
+}
+
+// A logSize is how many bytes a log had taken when it ended at an index.
+type logSize struct{ index, bytes uint64 }
+
+func (b *backlog) note(log cluster.Replica, written, applied, limit uint64) {
+	if len(b.sizes) == 0 || b.sizes[len(b.sizes)-1].bytes != written {
+		b.sizes = append(b.sizes, logSize{log.Log.Index, written})
+	}
+	for len(b.sizes) > 0 && b.sizes[0].index <= applied {
+		b.applied = b.sizes[0].bytes
+		b.sizes = slices.Delete(b.sizes, 0, 1)
+	}
+	// With nothing left to apply, it needs more entries to get on.
+	b.full.Store(written-b.applied > limit && applied < log.Commit)
+}
