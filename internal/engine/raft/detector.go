@@ -37,7 +37,7 @@ type detector struct {
 	mu           sync.Mutex
 	leader, term uint64
 	lastSign     time.Time
-	hungUp       bool // the leader's connection has ended since then
+	hungUp       bool // the leader has been found to have stopped since then
 	longestGap   time.Duration
 	longestGapAt time.Time
 
@@ -72,7 +72,7 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	d.retry = firstPreVoteRetry
 }
 
-// hangUp notes that a replica's connection has ended, as it does when a process dies.
+// hangUp notes that a replica has ended its connection and refuses another.
 func (d *detector) hangUp(replica uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -121,6 +121,14 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 	d.notBefore = now.Add(d.retry)
 	d.retry = min(2*d.retry, electionPatience)
 	return 0
+}
+
+// connectionEnded saves the wait for a timeout when the leader's process has died. It
+// calls back first, because a proxy or a firewall can end connections too.
+func (r *replica) connectionEnded(from uint64) {
+	if leader, _ := r.follows(); leader == from && r.transport.Refuses(r.k.members().Voters[from]) {
+		r.detector.hangUp(from)
+	}
 }
 
 // watchLeader has the replica stand for election whenever the detector says so.

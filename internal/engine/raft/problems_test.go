@@ -77,3 +77,19 @@ func TestAReplicaThatCannotOpenItsFilesIsRebuiltElsewhere(t *testing.T) {
 	broken.awaitReplacement()
 	c.nodes[3].awaitRow("k", "v")
 }
+
+func TestAReplicaWhoseDiskHangsIsRebuiltElsewhere(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1, 3)
+	c.config.ReplaceAfter = 3 * time.Second
+	c.tuning.hangAfter = 2 * time.Second
+	c.start(c.nodes...)
+	c.settle(3)
+	hung := c.others(c.write(0, "k", "old"), c.nodes[3])[0]
+	release := hung.blockRows()
+	c.write(0, "k", "v")
+	hung.awaitProblem("replica_failed")
+	hung.awaitReplacement()
+	c.nodes[3].awaitRow("k", "v")
+	release()
+}

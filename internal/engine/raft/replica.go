@@ -54,7 +54,8 @@ type replica struct {
 	heardLeader  atomic.Bool // since run last looked
 	followers    sync.Map    // replica ID → *progress
 	stood        atomic.Pointer[candidacy]
-	installing   atomic.Int32 // rebuilds
+	installing   atomic.Int32  // rebuilds
+	rebuildFrom  atomic.Uint64 // the end of the log when the last one began, plus one
 	ready        atomic.Bool
 	leading      atomic.Pointer[shard]
 	resign       atomic.Uint64 // a term in which it was asked to step down
@@ -84,7 +85,7 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 	r.detector = newDetector(r.started, d.log.Status().Term)
 	r.transport = wire.New(wire.Options{
 		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
-		Allow: r.allow, HangUp: r.detector.hangUp, Leader: r.follows, Export: r.export, Install: r.install,
+		Allow: r.allow, HangUp: r.connectionEnded, Leader: r.follows, Export: r.export, Install: r.install,
 	})
 	var err error
 	if r.host, err = fuse.Get(d.fuse, r.newHost); err != nil {
@@ -244,7 +245,10 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 func (r *replica) lags(view cluster.View) bool {
 	leader, _ := view.Leader(r.k.shard)
 	committed := max(r.leaderCommit.Load(), view.Nodes[leader].Hosted[r.k.shard].Commit)
-	return r.installing.Load() > 0 || min(r.rows.Applied(), r.log.Status().Log.Index)+readyLag < committed
+	end := r.log.Status().Log.Index
+	// After a rebuild has failed, the next may take seconds to begin.
+	rebuilding := r.installing.Load() > 0 || end < r.rebuildFrom.Load()
+	return rebuilding || min(r.rows.Applied(), end)+readyLag < committed
 }
 
 // leadsIn returns the term in which the replica leads, or 0. A leader whose disk

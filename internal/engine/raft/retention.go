@@ -116,6 +116,7 @@ func (r *replica) export(ctx context.Context, send func(page []byte) error) erro
 func (r *replica) install(next func() ([]byte, error)) error {
 	r.installing.Add(1)
 	defer r.installing.Add(-1)
+	r.rebuildFrom.Store(r.log.Status().Log.Index + 1)
 	began := time.Now()
 	return r.rows.Install(func() ([]byte, error) {
 		if r.k.e.room.Load() != ample {

@@ -228,3 +228,21 @@ func TestLeave(t *testing.T) {
 	c.write(0, "k", "final")
 	c.write(1, "k", "final")
 }
+
+func TestAStoppingNodeHandsOverFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	leaving := c.nodes[0].engine.Load()
+	// On a starved machine, one call may run out of patience.
+	c.eventually(func() error {
+		leaving.Leave(t.Context())
+		for id := range ids.Shard(3) {
+			if lead := c.leading(id); lead == nil || lead.node == c.nodes[0] {
+				return fmt.Errorf("no other node leads shard %d", id)
+			}
+		}
+		return nil
+	})
+}

@@ -177,6 +177,12 @@ func (r *Rows) Flush() error {
 	return db.Flush()
 }
 
+// Pause holds up all writes until resume is called. Tests use it to imitate a disk that hangs.
+func (r *Rows) Pause() (resume func()) {
+	r.mu.Lock()
+	return r.mu.Unlock
+}
+
 // Close waits for the readers to notice, and closes the database.
 func (r *Rows) Close() error {
 	r.rebuilding.Lock()

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -167,6 +168,17 @@ func (t *Transport) deliverMessages(batch pb.MessageBatch) error {
 		t.onMessages(batch)
 		return nil
 	})
+}
+
+// Refuses reports whether the node at a URL turns down a connection to its replica.
+// One that only stays silent does not.
+func (t *Transport) Refuses(target string) bool {
+	out, err := dial(t.ctx, target+t.opts.Path, t.opts, messagePatience)
+	if err != nil {
+		return !os.IsTimeout(err) && t.ctx.Err() == nil
+	}
+	out.conn.Close()
+	return false
 }
 
 // Committed tells this replica that its log is committed up to an index, by a
