@@ -81,6 +81,7 @@ func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
 	}
 	r.leader.Store(new(raftio.LeaderInfo))
 	r.started = time.Now()
+	r.retention.noteFlush(r.started, d.log.NeedsRows(), 0)
 	r.lastFault = fuse.LastFault()
 	r.detector = newDetector(r.started, d.log.Status().Term)
 	r.transport = wire.New(wire.Options{

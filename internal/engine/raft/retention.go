@@ -16,6 +16,12 @@ const (
 	rebuildCheckpoints = 128
 	// A sender that knows of no leader goes on for this long, as it may be elected again.
 	comeback = 5 * time.Second
+
+	// The rows are also made durable once in between half of flushEvery and all of it,
+	// which bounds the replay after a crash. Less than flushEntries and flushBytes is not worth that.
+	flushEvery   = 20 * time.Second
+	flushEntries = 500
+	flushBytes   = 1 << 20
 )
 
 // retention is what decides how much of the log a replica keeps.
@@ -28,6 +34,21 @@ type retention struct {
 	written uint64   // the log's size at the last one
 	extra   uint64   // bytes before the next, or a shard's replicas would all spill at once
 	pending *dragonboat.RequestState
+
+	// The rows were last made durable at this index and size of the log.
+	flushedIndex, flushedBytes uint64
+	nextFlush                  time.Time
+}
+
+func (t *retention) flushDue(now time.Time, applied, written uint64) bool {
+	worthIt := applied >= t.flushedIndex+flushEntries || applied > t.flushedIndex && written >= t.flushedBytes+flushBytes
+	return worthIt && now.After(t.nextFlush)
+}
+
+func (t *retention) noteFlush(now time.Time, applied, written uint64) {
+	t.flushedIndex = applied
+	t.flushedBytes = written
+	t.nextFlush = now.Add(flushEvery/2 + rand.N(flushEvery/2))
 }
 
 // rebuilding reports whether a rebuilt replica may still need the log. After a long
@@ -44,7 +65,7 @@ func (t *retention) rebuilding(now time.Time, catchingUp bool) bool {
 }
 
 // checkpoint makes the rows durable once the log has grown enough, and drops
-// the oldest part of the log.
+// the oldest part of the log. In between it makes them durable by time, and drops nothing.
 func (r *replica) checkpoint(catchingUp bool) {
 	t, tuning := &r.retention, r.k.e.tuning
 	rebuilding := t.rebuilding(time.Now(), catchingUp)
@@ -68,10 +89,14 @@ func (r *replica) checkpoint(catchingUp bool) {
 		previous = t.indexes[len(t.indexes)-1]
 	}
 	grown := written-t.written >= tuning.checkpointBytes+t.extra || applied-previous >= tuning.checkpointEntries
-	if applied == previous || !grown && len(t.indexes) <= keep {
+	if applied != previous && (grown || len(t.indexes) > keep) {
+		t.indexes = append(t.indexes, applied)
+		t.written = written
+		t.extra = rand.N(tuning.checkpointBytes / 4)
+	} else if len(t.indexes) > keep || !t.flushDue(time.Now(), applied, written) {
 		return
 	}
-	t.indexes, t.written, t.extra = append(t.indexes, applied), written, rand.N(tuning.checkpointBytes/4)
+	t.noteFlush(time.Now(), applied, written)
 	var opts dragonboat.SnapshotOption
 	if excess := len(t.indexes) - keep; excess > 0 {
 		opts = dragonboat.SnapshotOption{OverrideCompactionOverhead: true, CompactionIndex: t.indexes[excess-1]}

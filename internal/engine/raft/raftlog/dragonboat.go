@@ -68,6 +68,7 @@ func (db logDB) SaveRaftState(updates []pb.Update, _ uint64) error {
 func (db logDB) SaveSnapshots(updates []pb.Update) error {
 	defer db.log.opts.Fuse.Catch()
 	_ = db.must(db.log.opts.Flush())
+	db.log.forgetReplay()
 	defer db.log.hold("recording a checkpoint")()
 	return db.must(db.ILogDB.SaveSnapshots(updates))
 }
@@ -105,7 +106,11 @@ func (db logDB) IterateEntries(entries []pb.Entry, size, group, id, low, high, m
 	for began := time.Now(); low < high; piece = min(2*piece, pieceEntries) {
 		had := len(entries)
 		var err error
-		entries, size, err = db.ILogDB.IterateEntries(entries, size, group, id, low, min(high, low+piece), min(maxSize, size+pieceBytes))
+		var found bool
+		entries, size, found = db.log.recallEntries(entries, size, low, min(high, low+piece), min(maxSize, size+pieceBytes))
+		if !found {
+			entries, size, err = db.ILogDB.IterateEntries(entries, size, group, id, low, min(high, low+piece), min(maxSize, size+pieceBytes))
+		}
 		if err == nil && len(entries) == had {
 			err = fmt.Errorf("entries from %d to %d are missing", low, high)
 		}

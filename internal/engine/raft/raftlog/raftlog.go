@@ -59,6 +59,7 @@ type Log struct {
 	refill  cluster.Position // see refillFile
 	written uint64           // bytes since the snapshot that it was opened with
 	roll    roll
+	replay  []pb.Entry // what Open read, until the next checkpoint
 }
 
 // Open opens or creates a log, and reads all that a start would replay.
@@ -110,6 +111,7 @@ func (l *Log) read() (err error) {
 			return fmt.Errorf("the log breaks off after entry %d of %d", l.end.Index, last)
 		}
 		l.follow(pb.Update{EntriesToSave: entries})
+		l.replay = append(l.replay, entries...)
 	}
 	if l.state.Commit > l.end.Index || l.state.Term < l.end.Term {
 		return fmt.Errorf("the log ends at %+v, which contradicts its state %+v", l.end, l.state)
@@ -171,6 +173,7 @@ func (l *Log) save(u pb.Update) error {
 	}
 	// A leader sends entries while it writes them, so they are reported as early.
 	before := l.promised()
+	l.forgetReplaced(u)
 	l.follow(u)
 	l.roll.commit(l.state.Commit)
 	after := l.promised()
