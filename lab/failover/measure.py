@@ -151,7 +151,7 @@ def lose(nodes):
 # Each fault, and how many seconds it gets.
 FAULTS = {
     "quiet": (quiet, 10), "kill": (kill, 8), "freeze": (freeze, 8), "starve": (starve, 8),
-    "rolling": (rolling, 24), "beside": (beside, 14), "crash": (crash, 16), "lose": (lose, 40),
+    "rolling": (rolling, 20), "beside": (beside, 12), "crash": (crash, 12), "lose": (lose, 40),
 }
 
 
@@ -181,7 +181,7 @@ def run_faults(args, directory, nodes):
     series = directory + "/series.json"
     bench = subprocess.Popen(
         [args.binary, "bench", *cluster, "--rate", str(args.rate), "--holders", "200", "--holds", "2000", "--start-at", start_at,
-         "--warmup", f"{WARMUP}s", "--duration", f"{duration}s", "--series", series],
+         "--warmup", f"{WARMUP}s", "--duration", f"{duration}s", "--series", series, "--pin-share", args.pin_share],
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     spans = []
     second = WARMUP
@@ -213,6 +213,7 @@ def main():
     parser.add_argument("--nodes", default="3")
     parser.add_argument("--shards", default="9")
     parser.add_argument("--rate", default=2000)
+    parser.add_argument("--pin-share", default="0.95")
     parser.add_argument("--layers", default=200000)
     parser.add_argument("--under", default="/dev/shm", help="where the cluster keeps its files")
     parser.add_argument("--set", action="append", default=[], help="a line for each node's config")
