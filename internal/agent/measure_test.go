@@ -1,0 +1,132 @@
+//go:build large
+
+package agent_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+var (
+	rounds    = flag.Int("rounds", 5, "how many paired rounds to measure")
+	maxMemory = flag.String("max-memory", "1GiB", "the agent's --max-memory")
+)
+
+const measuredDiskBytes = 256 * mib
+
+// fioRate runs one job for a second, and returns its MiB a second.
+func (w *world) fioRate(path, job string) float64 {
+	args := append([]string{
+		"--name=job", "--filename=" + path, "--time_based", "--runtime=1", "--invalidate=0", "--group_reporting", "--output-format=json",
+	}, strings.Fields(job)...)
+	output, err := exec.Command("fio", args...).Output()
+	w.check(err)
+	type direction struct {
+		Rate float64 `json:"bw_bytes"`
+	}
+	var report struct {
+		Jobs []struct{ Read, Write direction }
+	}
+	w.check(json.Unmarshal(output, &report))
+	return (report.Jobs[0].Read.Rate + report.Jobs[0].Write.Rate) / mib
+}
+
+func spread(values []float64) string {
+	slices.Sort(values)
+	return fmt.Sprintf("%.0f (%.0f to %.0f)", values[len(values)/2], values[0], values[len(values)-1])
+}
+
+// TestMeasureDiskThroughput compares a volume's disk with a local file in the page cache.
+func TestMeasureDiskThroughput(t *testing.T) {
+	w := newWorld(t, 1)
+	data := noise(measuredDiskBytes)
+	snapshot := w.push(files{"disk": data})
+	h := w.startHost()
+	h.open("fetched", snapshot)
+	h.create("written", nil)
+	local := filepath.Join(filepath.Dir(h.State), "local")
+	w.check(os.WriteFile(local, data, 0o600))
+	w.check(os.WriteFile(h.Path("written", "disk"), data, 0o600))
+	w.wantFile(h.Path("fetched", "disk"), data)
+	w.wantFile(h.Path("fetched", "disk"), data)
+	for _, job := range []string{
+		"--rw=read --bs=1m", "--rw=read --bs=128k", "--rw=randread --bs=4k", "--rw=randread --bs=4k --numjobs=4",
+		"--rw=write --bs=1m", "--rw=randwrite --bs=4k",
+		// These are reads that the kernel has not seen before, and that the agent must answer.
+		"--rw=read --bs=1m first", "--rw=read --bs=128k first", "--rw=randread --bs=4k first",
+	} {
+		volumes := []string{"written"}
+		if strings.Contains(job, "read") {
+			volumes = append(volumes, "fetched")
+		}
+		var floors []float64
+		shares := map[string][]float64{}
+		for range *rounds {
+			floor := w.fioRate(local, strings.TrimSuffix(job, "first"))
+			floors = append(floors, floor)
+			for _, name := range volumes {
+				shares[name] = append(shares[name], 100*w.fioRate(h.Path(name, "disk"), strings.Replace(job, "first", "--invalidate=1", 1))/floor)
+			}
+		}
+		line := fmt.Sprintf("%-34s local %s MiB/s", job, spread(floors))
+		for _, name := range volumes {
+			line += fmt.Sprintf("; %s %s%%", name, spread(shares[name]))
+		}
+		t.Log(line)
+	}
+}
+
+// TestMeasureMemory checkpoints 20 different volumes at once, while they are read and written.
+func TestMeasureMemory(t *testing.T) {
+	const (
+		volumes   = 20
+		fileBytes = 64 * mib
+	)
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", *maxMemory, "--cache-size", "2GiB")
+	for i := range volumes {
+		h.open(fmt.Sprint("vm", i), w.push(files{"memory": noise(fileBytes / 2), "disk": noise(fileBytes)}))
+	}
+	start := time.Now()
+	var work []*pending
+	for i := range volumes {
+		name := fmt.Sprint("vm", i)
+		work = append(work, w.begin(name, func() ([]byte, error) {
+			for range 2 {
+				script := `cat memory disk > /dev/null && head -c 32M /dev/urandom | tee memory.diff | dd of=disk bs=1M conv=notrunc iflag=fullblock`
+				cmd := exec.Command("sh", "-c", script)
+				cmd.Dir = h.Path(name, "")
+				output, err := cmd.CombinedOutput()
+				if err != nil {
+					return nil, fmt.Errorf("%w: %s", err, output)
+				}
+				_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: name})
+				if err != nil {
+					return nil, err
+				}
+			}
+			return nil, nil
+		}))
+	}
+	for _, p := range work {
+		<-p.done
+		p.want(nil)
+	}
+	server, err := procfs.NewProc(int(h.Status().ServerPid))
+	w.check(err)
+	status, err := server.NewStatus()
+	w.check(err)
+	t.Logf("with --max-memory %s, the server's peak was %d MiB, in %v", *maxMemory, status.VmHWM/mib, time.Since(start).Round(time.Second))
+}
