@@ -49,13 +49,15 @@ type agentFlags struct {
 }
 
 func init() {
-	f := &agentFlags{Options: agent.Options{CacheBytes: 16 << 30, MemoryBytes: 1 << 30}}
+	f := &agentFlags{Options: agent.Options{CacheBytes: 16 << 30, MemoryBytes: 1 << 30, FillRate: 128 << 20}}
 	flags := agentCommand.Flags()
 	flags.StringVar(&f.Mount, "mount", "", "the `directory` in which volumes appear")
 	flags.StringVar(&f.State, "state", "", "a `directory` on a local disk, for the socket and for writes that are in no checkpoint yet")
 	flags.StringVar(&f.Cache, "cache", "", "the `directory` of the cache of layers (default: cache, in --state)")
 	flags.Var((*byteSize)(&f.CacheBytes), "cache-size", "the most that the cache takes on disk")
 	flags.Var((*byteSize)(&f.MemoryBytes), "max-memory", "the most memory that the agent takes")
+	flags.Var((*byteSize)(&f.FillRate), "fill-rate", "how much memory of resumed VMs is fetched in the background each second, on average; 0 turns that off")
+	flags.BoolVar(&f.CopyWorkingSets, "copy-working-sets", false, "store a working set's pages in checkpoints, and not only their list")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/clock"
@@ -46,6 +47,10 @@ type Options struct {
 	CacheBytes int64
 	// MemoryBytes bounds the server's own memory.
 	MemoryBytes int64
+	// FillRate is the budget of the background fill, in bytes a second. Zero turns the fill off.
+	FillRate int64
+	// CopyWorkingSets is resume.Options.CopyPages.
+	CopyWorkingSets bool
 	// Host is the name under which the machine registers.
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
@@ -64,13 +69,14 @@ type agent struct {
 	locks  keyedLocks
 
 	// ready is closed once the fields below it are set.
-	ready    chan struct{}
-	life     *life.Life
-	layers   *cache.Cache
-	manager  *volume.Manager
-	requests *requestLog
-	fs       *volumefs.FS
-	fuse     *fusedev.Server
+	ready      chan struct{}
+	life       *life.Life
+	layers     *cache.Cache
+	manager    *volume.Manager
+	requests   *requestLog
+	fs         *volumefs.FS
+	fuse       *fusedev.Server
+	prefetcher *resume.Prefetcher
 }
 
 // Serve runs a server until ctx ends, the mount ends, or the host needs a new life.
@@ -144,9 +150,13 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
-		Mount: a.Mount, Group: a.Group, Disk: a.State, Handles: handles, Pusher: pusher, Log: a.Log,
+		Mount: a.Mount, Group: a.Group, Disk: a.State, Handles: handles, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
+	for _, image := range a.manager.Images() {
+		a.prefetcher.Adopt(image)
+	}
 	a.fuse, err = fusedev.Serve(from.Device, a.fs, !a.NoResend)
 	if err != nil {
 		return err

@@ -42,6 +42,10 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	defer checkpoint.Discard()
+	err = a.prefetcher.Record(checkpoint)
+	if err != nil {
+		return nil, err
+	}
 	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token})
 	if err != nil {
 		return nil, err

@@ -160,22 +160,27 @@ func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
 
 // filesOf says how to recognise the files of a volume that has a memory file in another process.
 func (a *agent) filesOf(v *volume.Volume) (vmm.Files, error) {
-	files := vmm.Files{Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: volumefs.FileInodes(v)}
+	device, err := a.mountDevice()
+	return vmm.Files{Device: device, Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: volumefs.FileInodes(v)}, err
+}
+
+// mountDevice returns the device number of the agent's mount, without looking at the mount itself.
+func (a *agent) mountDevice() (device uint64, err error) {
 	mounts, err := procfs.GetMounts()
 	if err != nil {
-		return files, err
+		return 0, err
 	}
 	for _, mount := range mounts {
 		if mount.FSType == fusedev.Type && strings.ReplaceAll(mount.MountPoint, `\040`, " ") == a.Mount {
 			var major, minor uint32
 			_, err = fmt.Sscanf(mount.MajorMinorVer, "%d:%d", &major, &minor)
-			files.Device = unix.Mkdev(major, minor)
+			device = unix.Mkdev(major, minor)
 		}
 	}
-	if files.Device == 0 {
-		return files, errors.Join(fmt.Errorf("%s is not mounted", a.Mount), err)
+	if device == 0 {
+		return 0, errors.Join(fmt.Errorf("%s is not mounted", a.Mount), err)
 	}
-	return files, nil
+	return device, nil
 }
 
 // resumeInterrupted lets the VMs go on that an earlier server had stopped when it died.

@@ -101,6 +101,7 @@ func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, m
 		return nil, errors.Join(err, a.removeVolume(ctx, v))
 	}
 	a.fs.Add(v)
+	a.prefetcher.Start(v)
 	return v, nil
 }
 
@@ -143,6 +144,7 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
 	defer cancel()
+	a.prefetcher.Forget(v)
 	a.fs.Remove(v)
 	err := v.Close(ctx)
 	if err == nil {

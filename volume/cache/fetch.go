@@ -136,11 +136,11 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 		return nil, nil
 	}
 	// A slot is held only to start requests, and not to wait for those of others.
-	err := f.slots.acquire(ctx, w.priority)
+	err := f.slots.acquire(ctx, w.priority, slotsFor(w.span))
 	if err != nil {
 		return nil, err
 	}
-	defer f.slots.add(-1)
+	defer f.slots.add(-slotsFor(w.span))
 	if w.priority != needed && !w.fresh {
 		marks = f.disk.read(w.object.id, w.span, p) // the wait may have been long
 	}
@@ -196,9 +196,9 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	}
 	f.counts.Requests++
 	f.counts.FetchedBytes += next.size()
-	f.slots.add(1)
+	f.slots.add(slotsFor(next.span))
 	f.running.Go(func() {
-		defer f.slots.add(-1)
+		defer f.slots.add(-slotsFor(next.span))
 		f.run(next, w.timeout)
 	})
 	return next

@@ -73,3 +73,29 @@ func (c *Chain) prefetch(ctx context.Context, wants []want) error {
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
+
+// Missing returns about how many bytes a Prefetch of the same ranges would fetch.
+func (c *Chain) Missing(name string, ranges []layer.Extent) int64 {
+	f := c.files[name]
+	if f == nil {
+		return 0
+	}
+	var chunks []*layer.Chunk
+	for _, r := range ranges {
+		for piece := range f.image.Pieces(r.Offset, r.Length) {
+			if piece.Chunk != nil {
+				chunks = append(chunks, piece.Chunk)
+			}
+		}
+	}
+	var missing int64
+	for run := range layer.Runs(layer.SortChunks(chunks), maxRun, layer.SmallGap) {
+		w := c.wantRun(run, Background)
+		for _, mark := range c.cache.disk.read(w.object.id, w.span, nil) {
+			if isMissing(mark) {
+				missing += pageSize
+			}
+		}
+	}
+	return missing
+}

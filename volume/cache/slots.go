@@ -18,33 +18,45 @@ const (
 	needed
 )
 
-// admitBelow says, for each priority, how few requests of any priority must be
-// under way for another to start. So reads never wait for prefetches to end, and
+// admitBelow says, for each priority, how few slots must be taken, by requests of any
+// priority, for another request to start. So reads never wait for prefetches to end, and
 // background work starts only while the more urgent work leaves room.
-var admitBelow = [...]int{Background: 32, Soon: 64, needed: 512}
+var admitBelow = [...]int{Background: 128, Soon: 256, needed: 1024}
+
+// slotsFor returns how many slots a request takes. A large one takes several, so
+// that many small ones, as for a working set, can run at once in the same memory.
+func slotsFor(s span) int {
+	const slotSize = requestSize / 4
+	return int((min(s.size(), requestSize) + slotSize - 1) / slotSize)
+}
+
+type slotWaiter struct {
+	count   int
+	granted chan struct{}
+}
 
 // slots counts the requests of a whole Cache.
 type slots struct {
 	mu      sync.Mutex
 	taken   int
-	waiting [len(admitBelow)][]chan struct{}
+	waiting [len(admitBelow)][]slotWaiter
 }
 
-// acquire takes a slot once the priority may have one.
-func (s *slots) acquire(ctx context.Context, p Priority) error {
-	granted := make(chan struct{})
+// acquire takes some slots once the priority may have them.
+func (s *slots) acquire(ctx context.Context, p Priority, count int) error {
+	waiter := slotWaiter{count, make(chan struct{})}
 	s.mu.Lock()
-	s.waiting[p] = append(s.waiting[p], granted)
+	s.waiting[p] = append(s.waiting[p], waiter)
 	s.grant()
 	s.mu.Unlock()
 	select {
-	case <-granted:
+	case <-waiter.granted:
 		return nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.Index(s.waiting[p], granted)
+	i := slices.Index(s.waiting[p], waiter)
 	if i < 0 {
 		return nil // it was granted after all
 	}
@@ -63,9 +75,9 @@ func (s *slots) add(n int) {
 func (s *slots) grant() {
 	for _, p := range [...]Priority{needed, Soon, Background} {
 		for len(s.waiting[p]) > 0 && s.taken < admitBelow[p] {
-			close(s.waiting[p][0])
+			close(s.waiting[p][0].granted)
+			s.taken += s.waiting[p][0].count
 			s.waiting[p] = s.waiting[p][1:]
-			s.taken++
 		}
 	}
 }

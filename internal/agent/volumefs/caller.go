@@ -48,6 +48,15 @@ func mapsPrivately(args []string) bool {
 	return maps
 }
 
+// processOf returns the process that a thread belongs to, or 0 if it cannot be seen from here.
+func processOf(thread uint32) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	_, rest, _ := strings.Cut(string(status), "\nTgid:")
+	var pid int
+	_, _ = fmt.Sscan(rest, &pid)
+	return pid
+}
+
 // killCheckInterval is how often a waiting request looks whether its caller is being killed.
 const killCheckInterval = 250 * time.Millisecond
 

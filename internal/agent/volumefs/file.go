@@ -22,6 +22,7 @@ const stale = fuse.Status(unix.ESTALE)
 func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
+		fs.o.Observer.Opened(node.directory.volume, processOf(in.Pid))
 		out.OpenFlags = fileOpenFlags
 		return fuse.OK
 	case *image:
@@ -42,6 +43,7 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 	buffer = buffer[:in.Size]
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
+		fs.o.Observer.Reading(node.directory.volume.Mapped(), node.name, int64(in.Offset))
 		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
 		if err != nil && err != io.EOF {
 			return nil, fs.fileStatus(node, err)

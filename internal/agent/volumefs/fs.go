@@ -33,12 +33,23 @@ type Options struct {
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
 	// Disk is a directory on the disk that takes the writes, for `df`.
-	Disk    string
-	Handles *Handles
-	Pusher  *fusedev.Pusher
-	// Released, if set, is told of an image that no volume or process uses any more.
-	Released func(*volume.Image)
+	Disk     string
+	Handles  *Handles
+	Pusher   *fusedev.Pusher
+	Observer Observer
 	Log      *slog.Logger
+}
+
+// An Observer is told how volumes are used. Its methods must return at once.
+type Observer interface {
+	// Opened tells of a process that has opened a writable file of a volume.
+	Opened(v *volume.Volume, pid int)
+	// Reading tells of a read that is about to begin: of an image, or of a file of a volume that has it.
+	Reading(image *volume.Image, file string, offset int64)
+	// Faulted tells of a read of an image whose bytes are ready.
+	Faulted(image *volume.Image, offset int64)
+	// Release tells of an image that no volume or process uses any more.
+	Release(image *volume.Image)
 }
 
 // An FS is a fuse.RawFileSystem. It is safe for concurrent use.

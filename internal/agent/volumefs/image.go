@@ -50,9 +50,7 @@ func (fs *FS) releaseIfUnused(i *image) {
 		return
 	}
 	if fs.nodes.CompareAndDelete(i.id, i) {
-		if fs.o.Released != nil {
-			fs.o.Released(i.content)
-		}
+		fs.o.Observer.Release(i.content)
 		i.content.Release()
 	}
 }
@@ -102,9 +100,11 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
+	fs.o.Observer.Reading(i.content, i.content.Name(), offset)
 	for {
 		n, err := i.content.ReadAt(ctx, buffer, offset)
 		if n == len(buffer) && (err == nil || err == io.EOF) {
+			fs.o.Observer.Faulted(i.content, offset)
 			return fuse.ReadResultData(buffer), fuse.OK
 		}
 		fs.warnings.Do(func() {

@@ -1,0 +1,126 @@
+package resume
+
+import (
+	"sync"
+
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+const (
+	// maxFollowing bounds the goroutines that follow up reads. A read that finds no room is not followed up.
+	maxFollowing = 256
+	// pushReach is how far from a fault the pages of its chunk are looked for.
+	pushReach = 1 << 20
+)
+
+// regionSize is the unit in which files are fetched ahead.
+const regionSize = 2 << 20
+
+// A region is an aligned part of a file, by its number.
+type region struct {
+	file   string
+	number int64
+}
+
+func (r region) extent() layer.Extent {
+	return layer.Extent{Offset: r.number * regionSize, Length: regionSize}
+}
+
+// Reading tells of a read that is about to begin, of the memory file or of another
+// file of a volume that maps it. A guest allocates both pages and blocks in runs, so the
+// rest of the read's region is fetched too. Reading does not wait for that.
+func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
+	m := p.readable(image)
+	r := region{file, offset / regionSize}
+	if m == nil || m.chain.Layers().Image(file) == nil || !m.claim(r) {
+		return
+	}
+	p.follow(func() {
+		m.report("fetching around a read", m.chain.Prefetch(m.ctx, file, []layer.Extent{r.extent()}, cache.Soon))
+	})
+}
+
+// claim reports whether this is the first call for a region.
+func (m *memory) claim(r region) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isFirst := !m.fetched[r]
+	m.fetched[r] = true
+	return isFirst
+}
+
+// Faulted tells of a page of the memory file that has just been read. The rest of its
+// chunk has been decoded with it, and is pushed, which spares the VM those faults.
+// This is what brings pages back after the kernel has evicted them. Faulted does not wait.
+func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
+	m := p.readable(image)
+	if m != nil {
+		p.follow(func() { m.report("pushing around a fault", m.pushAround(offset)) })
+	}
+}
+
+func (p *Prefetcher) follow(work func()) {
+	select {
+	case p.following <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-p.following }()
+		work()
+	}()
+}
+
+func (m *memory) pushAround(offset int64) error {
+	var chunk *layer.Chunk
+	for piece := range m.file().Pieces(offset, 1) {
+		chunk = piece.Chunk
+	}
+	start := max(0, offset-pushReach)
+	length := int64(2 * pushReach)
+	var key any = chunk
+	if chunk == nil {
+		start = offset / layer.ChunkSize * layer.ChunkSize
+		length = layer.ChunkSize
+		key = start
+	}
+	if !m.beginPush(key) {
+		return nil
+	}
+	defer m.endPush(key)
+	buffer := buffers.Get().(*[layer.MaxChunkSize]byte)
+	defer buffers.Put(buffer)
+	for piece := range m.file().Pieces(start, length) {
+		if piece.Chunk != chunk || piece.Offset == offset && piece.Length == pageSize {
+			continue
+		}
+		data := buffer[:piece.Length]
+		_, err := m.image.ReadAt(m.ctx, data, piece.Offset)
+		if err == nil {
+			err = m.push(piece.Offset, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var buffers = sync.Pool{New: func() any { return new([layer.MaxChunkSize]byte) }}
+
+// beginPush keeps the faults that arrive during a push from repeating it.
+func (m *memory) beginPush(key any) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isFirst := !m.pushing[key]
+	m.pushing[key] = true
+	return isFirst
+}
+
+func (m *memory) endPush(key any) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.pushing, key)
+}

@@ -1,0 +1,88 @@
+package resume
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+const (
+	// fillStep is how much of a file the fill asks for at a time, and fillSteps how many such steps it has under way.
+	fillStep  = 16 << 20
+	fillSteps = 4
+)
+
+// burstSeconds is for how long an idle host saves up its budget, so that a lone resume fills at full speed.
+const burstSeconds = 4
+
+// A budget paces the fills of a whole host. A nil budget allows none.
+type budget struct{ limiter *rate.Limiter }
+
+func newBudget(bytesPerSecond int64) *budget {
+	if bytesPerSecond <= 0 {
+		return nil
+	}
+	return &budget{rate.NewLimiter(rate.Limit(bytesPerSecond), int(burstSeconds*bytesPerSecond))}
+}
+
+// spend waits until so many bytes may be fetched.
+func (b *budget) spend(ctx context.Context, bytes int64) error {
+	for bytes > 0 {
+		part := min(bytes, int64(b.limiter.Burst()))
+		err := b.limiter.WaitN(ctx, int(part))
+		if err != nil {
+			return err
+		}
+		bytes -= part
+	}
+	return nil
+}
+
+// fill fetches the rest of the memory file into the cache on disk. It leaves the
+// bytes compressed, since the VM will never touch most of them.
+func (m *memory) fill() {
+	if m.chain == nil || m.budget == nil {
+		return
+	}
+	name := m.image.Name()
+	group, ctx := errgroup.WithContext(m.ctx)
+	group.SetLimit(fillSteps)
+	left := m.o.FillLimit
+	for step := range slices.Chunk(m.fillOrder(), int(fillStep/regionSize)) {
+		m.stages.yield(ctx, fillStage)
+		missing := m.chain.Missing(name, step)
+		left -= missing
+		if left < 0 || ctx.Err() != nil || m.budget.spend(ctx, missing) != nil {
+			break
+		}
+		if missing > 0 {
+			group.Go(func() error { return m.chain.Prefetch(ctx, name, step, cache.Background) })
+		}
+	}
+	m.report("filling the cache", group.Wait())
+}
+
+// maxFilledSize bounds the work for a memory file that claims an absurd size.
+const maxFilledSize = 1 << 40
+
+// fillOrder returns all regions of the memory file. Those around the working set come
+// first, because a command that is new runs mostly in the same parts of memory as the old ones.
+func (m *memory) fillOrder() []layer.Extent {
+	var order []layer.Extent
+	isHot := map[int64]bool{}
+	for _, number := range m.set.regionsByHeat() {
+		isHot[number] = true
+		order = append(order, region{number: number}.extent())
+	}
+	for number := int64(0); number*regionSize < min(m.image.Size(), maxFilledSize); number++ {
+		if !isHot[number] {
+			order = append(order, region{number: number}.extent())
+		}
+	}
+	return order
+}

@@ -1,0 +1,170 @@
+package resume
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/volume"
+)
+
+const (
+	// A VMM's page tables are read at intervals that begin at firstInterval and grow
+	// by a quarter each time. That tells the order of first touch, where order matters most.
+	firstInterval = 15 * time.Millisecond
+	// After watchFor they are read only at a checkpoint.
+	watchFor = time.Minute
+	// mapWithin is how long after opening a volume's file a process may take to map its memory.
+	mapWithin = 10 * time.Second
+	// maxCandidates bounds the processes that are watched for one volume.
+	maxCandidates = 4
+)
+
+// A learner finds out which pages the VM of one volume touches. Pushed pages cause
+// no faults that the agent would see, so it reads the VMM's page tables. Forks share a
+// memory file and not a learner, so that no checkpoint tells what another's VM has done.
+type learner struct {
+	memory *memory
+	ctx    context.Context // ends when the volume is closed
+	cancel context.CancelFunc
+
+	mu         sync.Mutex
+	candidates map[int]bool
+	vmm        int // the first of the candidates that mapped the memory file, or 0
+	touched    workingSet
+	seen       int        // how many pages the last scan found
+	recorded   workingSet // what Record last wrote, or nil
+}
+
+func newLearner(m *memory) *learner {
+	l := &learner{memory: m, candidates: map[int]bool{}}
+	l.ctx, l.cancel = context.WithCancel(m.ctx)
+	return l
+}
+
+func (p *Prefetcher) learnerOf(v *volume.Volume) *learner {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.learner[v]
+}
+
+// Forget ends the learning from a volume that is being closed.
+func (p *Prefetcher) Forget(v *volume.Volume) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.learner[v]
+	if l != nil {
+		l.cancel()
+		delete(p.learner, v)
+	}
+}
+
+// Opened tells of a process that has opened one of a volume's own files, such as its
+// state or a disk. Any VMM does that, so none needs to be named. Opened does not wait.
+func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
+	l := p.learnerOf(v)
+	if l == nil || pid == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.vmm == 0 && !l.candidates[pid] && len(l.candidates) < maxCandidates {
+		l.candidates[pid] = true
+		go l.watch(pid)
+	}
+}
+
+func (l *learner) watch(pid int) {
+	defer l.dropCandidate(pid)
+	began := time.Now()
+	for interval := firstInterval; time.Since(began) < watchFor && clock.Sleep(l.ctx, interval); {
+		pages, err := l.scan(pid)
+		switch {
+		case err == nil && !l.add(pid, pages):
+			return
+		case err != nil && (errors.Is(err, fs.ErrNotExist) || time.Since(began) > mapWithin):
+			return
+		case len(pages) > 0 || time.Since(began) > time.Second:
+			interval += interval / 4
+		}
+	}
+}
+
+func (l *learner) scan(pid int) ([]uint32, error) { return l.memory.o.Touched(pid, l.memory.image) }
+
+func (l *learner) dropCandidate(pid int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.candidates, pid)
+}
+
+// add notes the pages that a process has touched, and reports whether more are wanted of it.
+func (l *learner) add(pid int, pages []uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.vmm != 0 && l.vmm != pid {
+		return false
+	}
+	l.vmm = pid
+	if len(pages) != l.seen {
+		l.seen = len(pages)
+		l.touched = l.touched.followedBy(pages)
+	}
+	return len(l.touched) < maxPages
+}
+
+// Record gives a checkpoint a new working set, if the one that it inherits has gone
+// stale. The new one has the pages that the volume's VM has touched, in that order,
+// and then those that earlier generations touched. Record waits for no request.
+func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
+	l := p.learnerOf(checkpoint.Volume())
+	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
+		return nil
+	}
+	l.mu.Lock()
+	pid := l.vmm
+	l.mu.Unlock()
+	if pid == 0 {
+		return nil
+	}
+	pages, err := l.scan(pid)
+	if err == nil { // otherwise the VMM has ended, and the earlier scans must do
+		l.add(pid, pages)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	inherited := l.recorded
+	if inherited == nil {
+		inherited = l.memory.set
+	}
+	learnt := l.touched.followedBy(l.memory.set)
+	if inherited.servesAs(learnt) {
+		return nil
+	}
+	err = checkpoint.SetFile(ListFile, learnt.encode())
+	if err == nil && p.o.CopyPages {
+		err = recordCopy(l.ctx, checkpoint, learnt)
+	}
+	if err == nil {
+		l.recorded = learnt
+	}
+	return err
+}
+
+// hasData tells a VM that was resumed from one that booted, on a memory file of
+// zeros. What a boot touches says nothing about what a resume needs.
+func (m *memory) hasData() bool {
+	if m.chain == nil {
+		return false
+	}
+	for piece := range m.file().Pieces(0, m.image.Size()) {
+		if piece.Chunk != nil {
+			return true
+		}
+	}
+	return false
+}

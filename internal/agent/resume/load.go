@@ -1,0 +1,224 @@
+package resume
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+const (
+	// smallFile is the size up to which a file is taken for the state of the VM's devices.
+	smallFile = 8 << 20
+	// maxSmallFiles bounds how many of those are fetched ahead.
+	maxSmallFiles = 8
+	// maxRun is the most bytes that are fetched and decoded in one step. They fit in one request.
+	maxRun = 1000 << 10
+	// streams is how many of those steps one working set has under way.
+	streams = 128
+)
+
+// pushedStages is how many stages are pushed into the page cache. The others are only fetched.
+const pushedStages = 2
+
+// open opens the chain, and reads the working set's list.
+func (m *memory) open() {
+	defer close(m.listed)
+	m.chain = m.image.Chain()
+	close(m.opened)
+	if m.chain == nil {
+		return
+	}
+	m.fetchSmallFiles()
+	list := m.chain.Layers().Image(ListFile)
+	if list == nil {
+		return
+	}
+	data := make([]byte, min(list.Size, maxListBytes))
+	err := m.chain.ReadAt(m.ctx, ListFile, data, 0)
+	m.report("reading a working set", err)
+	if err == nil {
+		m.set = decodeWorkingSet(data, m.image.Size())
+	}
+}
+
+// fetchSmallFiles starts to fetch the state of the VM's devices, which the VMM reads before any memory.
+func (m *memory) fetchSmallFiles() {
+	small := slices.DeleteFunc(m.chain.Layers().Images(), func(file *layer.Image) bool {
+		return file.Size > smallFile || file.Hidden() || file.Name == m.image.Name()
+	})
+	for _, file := range small[:min(len(small), maxSmallFiles)] {
+		go func() {
+			err := m.chain.Prefetch(m.ctx, file.Name, []layer.Extent{{Length: file.Size}}, cache.Soon)
+			m.report("fetching "+file.Name, err)
+		}()
+	}
+}
+
+// beginLoad reports whether the caller must load the working set. Forks that are opened together load it once.
+func (m *memory) beginLoad() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.loading || time.Since(m.loadedAt) < reloadAfter {
+		return false
+	}
+	m.loading = true
+	return true
+}
+
+func (m *memory) endLoad() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.loading = false
+	m.loadedAt = time.Now()
+}
+
+// load brings in the working set, one stage after another.
+func (m *memory) load() {
+	defer m.endLoad()
+	<-m.listed
+	start := 0
+	for stage, end := range stageEnds {
+		end = min(end, len(m.set))
+		if start == end {
+			return
+		}
+		err := m.loadStage(stage, start, end)
+		if err != nil {
+			m.report("loading a working set", err)
+			return
+		}
+		start = end
+	}
+}
+
+func (m *memory) loadStage(stage, start, end int) error {
+	leave := m.stages.enter(stage)
+	defer leave()
+	m.stages.yield(m.ctx, stage)
+	if stage >= pushedStages {
+		return m.chain.Prefetch(m.ctx, m.image.Name(), runsOf(m.set[start:end]), cache.Soon)
+	}
+	pages, err := m.loadCopy(start, end)
+	if err != nil {
+		return err
+	}
+	plan := m.plan(pages)
+	group, ctx := errgroup.WithContext(m.ctx)
+	group.SetLimit(streams)
+	group.Go(func() error { return m.pushZeros(plan.zeros) })
+	for _, run := range plan.runs() {
+		group.Go(func() error { return m.loadRun(ctx, plan, run) })
+	}
+	return group.Wait()
+}
+
+// A plan says where some pages of a memory file are stored.
+type plan struct {
+	pieces map[*layer.Chunk][]layer.Piece
+	// places has, for each chunk, the place of the first of its pages among those that were asked for.
+	places map[*layer.Chunk]int
+	zeros  []layer.Piece
+}
+
+func (m *memory) file() *layer.Image { return m.chain.Layers().Image(m.image.Name()) }
+
+func (m *memory) plan(pages []uint32) *plan {
+	p := &plan{pieces: map[*layer.Chunk][]layer.Piece{}, places: map[*layer.Chunk]int{}}
+	for place, run := range runsOf(pages) {
+		for piece := range m.file().Pieces(run.Offset, run.Length) {
+			if piece.Chunk == nil {
+				p.zeros = append(p.zeros, piece)
+				continue
+			}
+			if p.pieces[piece.Chunk] == nil {
+				p.places[piece.Chunk] = place
+			}
+			p.pieces[piece.Chunk] = append(p.pieces[piece.Chunk], piece)
+		}
+	}
+	return p
+}
+
+// runs groups the chunks into those that one request fetches, the most urgent first.
+func (p *plan) runs() [][]*layer.Chunk {
+	chunks := layer.SortChunks(slices.Collect(maps.Keys(p.pieces)))
+	runs := slices.Collect(layer.Runs(chunks, maxRun, layer.SmallGap))
+	firstPlace := func(run []*layer.Chunk) int {
+		first := maxPages
+		for _, chunk := range run {
+			first = min(first, p.places[chunk])
+		}
+		return first
+	}
+	slices.SortFunc(runs, func(a, b []*layer.Chunk) int { return cmp.Compare(firstPlace(a), firstPlace(b)) })
+	return runs
+}
+
+// loadRun fetches some chunks, and pushes the pages that the plan wants of them.
+func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error {
+	var ranges []layer.Extent
+	for _, chunk := range run {
+		piece := p.pieces[chunk][0]
+		ranges = append(ranges, layer.Extent{Offset: piece.Offset, Length: piece.Length})
+	}
+	err := m.chain.Prefetch(ctx, m.image.Name(), ranges, cache.Soon)
+	if err != nil {
+		return err
+	}
+	select {
+	case m.decoding <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// A damaged chunk is waited for without end, and must not keep other volumes from decoding.
+	giveBack := sync.OnceFunc(func() { <-m.decoding })
+	defer giveBack()
+	timer := time.AfterFunc(maxYield, giveBack)
+	defer timer.Stop()
+	return m.chain.Layers().Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
+		for _, piece := range p.pieces[chunk] {
+			err := m.push(piece.Offset, data[piece.Skip:][:piece.Length])
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+var (
+	zeros        [256 << 10]byte
+	hostPageSize = int64(os.Getpagesize())
+)
+
+func (m *memory) pushZeros(pieces []layer.Piece) error {
+	for _, piece := range pieces {
+		for done := int64(0); done < piece.Length; done += int64(len(zeros)) {
+			err := m.push(piece.Offset+done, zeros[:min(int64(len(zeros)), piece.Length-done)])
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// push pushes the whole pages among some bytes. Where a file was once cut within a
+// page, that page comes from two pieces, and is left to a fault.
+func (m *memory) push(offset int64, data []byte) error {
+	start := (offset + hostPageSize - 1) / hostPageSize * hostPageSize
+	end := (offset + int64(len(data))) / hostPageSize * hostPageSize
+	if start >= end {
+		return nil
+	}
+	return m.o.Push(m.image, start, data[start-offset:end-offset])
+}

@@ -1,0 +1,179 @@
+// Package resume gets a VM's memory to the host before the VM asks for it. Without
+// that, each page fault of a cold resume would wait for the store, one after another.
+// docs/resume.md describes it for operators, and journal/working-sets.md says why it works this way.
+//
+// Nothing here is needed for a right answer. Every byte that it pushes is read and
+// verified through the mapped file's own chain, and a fault never waits for it.
+package resume
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// reloadAfter is how long a working set that has been pushed is taken to be in the page cache still.
+const reloadAfter = 10 * time.Second
+
+// Options configure a Prefetcher.
+type Options struct {
+	// Push puts whole pages of a memory file into the kernel's page cache.
+	Push func(image *volume.Image, offset int64, data []byte) error
+	// Touched returns the pages of a memory file that are in a process's page tables.
+	// It fails if the process does not map the file.
+	Touched func(pid int, image *volume.Image) ([]uint32, error)
+	// FillRate is the host's budget for the background fill, in bytes a second. With zero, nothing is filled.
+	FillRate int64
+	// FillLimit is the most bytes that are filled for one memory file.
+	FillLimit int64
+	// CopyPages stores the first pages of a working set beside its list.
+	CopyPages bool
+	Log       *slog.Logger
+}
+
+// A Prefetcher works for all the volumes of a host. It is safe for concurrent use.
+type Prefetcher struct {
+	o      Options
+	stages *stages
+	budget *budget
+	// These have an element for each goroutine that is decoding a working set, and
+	// for each that is following up a fault.
+	decoding, following chan struct{}
+
+	mu      sync.Mutex
+	images  map[*volume.Image]*memory
+	learner map[*volume.Volume]*learner
+}
+
+// A memory is the state of one mapped file, which forks share.
+type memory struct {
+	*Prefetcher
+	image  *volume.Image
+	ctx    context.Context // ends when the image is released
+	cancel context.CancelFunc
+
+	// opened is closed once chain is set. That is nil if there is nothing to read.
+	opened chan struct{}
+	chain  *cache.Chain
+	// listed is closed once set is set.
+	listed chan struct{}
+	set    workingSet
+
+	mu       sync.Mutex
+	loading  bool
+	loadedAt time.Time
+	fetched  map[region]bool
+	pushing  map[any]bool
+}
+
+// New returns a Prefetcher that has nothing to do yet.
+func New(o Options) *Prefetcher {
+	return &Prefetcher{
+		o:         o,
+		stages:    newStages(),
+		budget:    newBudget(o.FillRate),
+		decoding:  make(chan struct{}, runtime.GOMAXPROCS(0)),
+		following: make(chan struct{}, maxFollowing),
+		images:    map[*volume.Image]*memory{},
+		learner:   map[*volume.Volume]*learner{},
+	}
+}
+
+// Start begins to load the working set of a volume that has just been opened, and
+// then to fill the cache. It returns at once.
+func (p *Prefetcher) Start(v *volume.Volume) {
+	if v.Mapped() == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m, isNew := p.memoryOf(v.Mapped())
+	p.learner[v] = newLearner(m)
+	if !m.beginLoad() {
+		return
+	}
+	go func() {
+		if isNew {
+			m.open()
+		}
+		m.load()
+		if isNew {
+			m.fill()
+		}
+	}()
+}
+
+// Adopt is Start for a memory file that an earlier server has left. Its VMs are
+// running already, so only the fill goes on. They are not learnt from, because the
+// order in which they touched their pages is lost.
+func (p *Prefetcher) Adopt(image *volume.Image) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m, isNew := p.memoryOf(image)
+	if isNew {
+		go func() {
+			m.open()
+			m.fill()
+		}()
+	}
+}
+
+// memoryOf returns the state of an image. The caller holds p.mu, and must open a new one.
+func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
+	m = p.images[image]
+	if m != nil {
+		return m, false
+	}
+	m = &memory{
+		Prefetcher: p, image: image,
+		opened: make(chan struct{}), listed: make(chan struct{}),
+		fetched: map[region]bool{}, pushing: map[any]bool{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	p.images[image] = m
+	return m, true
+}
+
+// Release ends all work on a memory file that nobody uses any more.
+func (p *Prefetcher) Release(image *volume.Image) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := p.images[image]
+	if m != nil {
+		m.cancel()
+		delete(p.images, image)
+	}
+}
+
+// readable returns the state of an image whose chain is open, or nil.
+func (p *Prefetcher) readable(image *volume.Image) *memory {
+	p.mu.Lock()
+	m := p.images[image]
+	p.mu.Unlock()
+	if m == nil || !isClosed(m.opened) || m.chain == nil {
+		return nil
+	}
+	return m
+}
+
+// report logs why some work was given up. The VM only gets slower, and its own reads report a lasting fault.
+func (m *memory) report(work string, err error) {
+	if err != nil && m.ctx.Err() == nil && !errors.Is(err, volume.ErrClosed) {
+		m.o.Log.Warn("gave up "+work, "head", m.image.Head(), "error", err)
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

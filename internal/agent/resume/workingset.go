@@ -1,0 +1,136 @@
+package resume
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	// ListFile is the hidden file of a snapshot that has its working set.
+	ListFile = layer.HiddenPrefix + "workingset"
+	// listMagic begins that file. Two varints follow for each run of pages: its
+	// distance from the end of the run before, which may be negative, and its length.
+	listMagic = "TMW1"
+
+	pageSize = layer.BlockSize
+	// maxPages bounds a working set, to 128 MiB of memory.
+	maxPages = 32 << 10
+	// maxListBytes is more than any list of maxPages needs.
+	maxListBytes = 8 * maxPages
+)
+
+// A workingSet has the numbers of the pages that a resumed VM is likely to touch,
+// the most urgent first, and each once. It is only a hint. It holds no bytes of
+// memory, so a wrong one can waste a bounded amount of work and nothing else.
+type workingSet []uint32
+
+func (w workingSet) encode() []byte {
+	data := []byte(listMagic)
+	var end int64
+	for _, run := range runsOf(w) {
+		data = binary.AppendVarint(data, (run.Offset-end)/pageSize)
+		data = binary.AppendUvarint(data, uint64(run.Length/pageSize))
+		end = run.Offset + run.Length
+	}
+	return data
+}
+
+// decodeWorkingSet returns the pages up to the first thing that is wrong with
+// the list, which a hostile host or a dying agent may have written.
+func decodeWorkingSet(data []byte, memorySize int64) workingSet {
+	if len(data) < len(listMagic) || string(data[:len(listMagic)]) != listMagic {
+		return nil
+	}
+	data = data[len(listMagic):]
+	pages := min(memorySize/pageSize, 1<<32)
+	var listed workingSet
+	var end int64
+	for len(listed) < maxPages {
+		distance, n := binary.Varint(data)
+		if n <= 0 || distance < -end || distance > pages-end {
+			break
+		}
+		start := end + distance
+		length, m := binary.Uvarint(data[n:])
+		if m <= 0 || length > uint64(pages-start) {
+			break
+		}
+		data = data[n+m:]
+		end = start + int64(length)
+		for page := start; page < end && len(listed) < maxPages; page++ {
+			listed = append(listed, uint32(page))
+		}
+	}
+	return workingSet(nil).followedBy(listed)
+}
+
+// followedBy returns w, and then those pages of later that it lacks and has room for.
+func (w workingSet) followedBy(later []uint32) workingSet {
+	joined := slices.Clone(w)
+	has := make(map[uint32]bool, len(w))
+	for _, page := range w {
+		has[page] = true
+	}
+	for _, page := range later {
+		if len(joined) == maxPages {
+			break
+		}
+		if !has[page] {
+			has[page] = true
+			joined = append(joined, page)
+		}
+	}
+	return joined
+}
+
+// servesAs reports whether w is nearly as good as a newer set. It is, if few of
+// that one's pages are missing from w or come much later in it.
+func (w workingSet) servesAs(newer workingSet) bool {
+	// A page that is missing costs a round trip to the store, and a new list only some kilobytes.
+	const toleratedPages = 64
+	places := make(map[uint32]int, len(w))
+	for place, page := range w {
+		places[page] = place
+	}
+	late := 0
+	for place, page := range newer {
+		oldPlace, found := places[page]
+		if !found || stageOf(oldPlace) > stageOf(2*place) {
+			late++
+		}
+	}
+	return late <= min(toleratedPages, len(newer)/16)
+}
+
+// runsOf joins the pages that follow one another, and keeps their order.
+func runsOf(pages []uint32) []layer.Extent {
+	var runs []layer.Extent
+	for _, page := range pages {
+		offset := int64(page) * pageSize
+		last := len(runs) - 1
+		if last >= 0 && runs[last].Offset+runs[last].Length == offset {
+			runs[last].Length += pageSize
+		} else {
+			runs = append(runs, layer.Extent{Offset: offset, Length: pageSize})
+		}
+	}
+	return runs
+}
+
+// regionsByHeat returns the regions of a memory file that have pages of w, those with the most first.
+func (w workingSet) regionsByHeat() []int64 {
+	heat := map[int64]int{}
+	var regions []int64
+	for _, page := range w {
+		region := int64(page) * pageSize / regionSize
+		if heat[region] == 0 {
+			regions = append(regions, region)
+		}
+		heat[region]++
+	}
+	slices.SortStableFunc(regions, func(a, b int64) int { return cmp.Compare(heat[b], heat[a]) })
+	return regions
+}
