@@ -62,7 +62,11 @@ type repository struct {
 }
 
 func startRepository(t testing.TB, nodes, shards int) *repository {
-	r := &repository{Cluster: localtest.Start(t, local.Options{Nodes: nodes, Shards: shards}), shards: shards}
+	return startRepositoryWith(t, local.Options{Nodes: nodes, Shards: shards})
+}
+
+func startRepositoryWith(t testing.TB, o local.Options) *repository {
+	r := &repository{Cluster: localtest.Start(t, o), shards: o.Shards}
 	var err error
 	r.sdk, err = client.New(client.Config{Nodes: r.File().URLs()})
 	must(t, err)
@@ -103,6 +107,8 @@ type host struct {
 	dieAt atomic.Int64
 	// fullAt is the step from which on the disk is full, or 0.
 	fullAt atomic.Int64
+	// refuse, if set, says whether the disk has no room for a step.
+	refuse atomic.Pointer[func(step string) bool]
 	// onStep, if set, is told of each step first.
 	onStep atomic.Pointer[func(step string)]
 	// storeFaults is the percentage of requests to the store that go wrong.
@@ -253,6 +259,9 @@ func (w wire) step(name string) (number int64, err error) {
 
 func (w wire) changeDisk(step string) error {
 	number, err := w.step(step)
+	if refuse := w.host.refuse.Load(); err == nil && refuse != nil && (*refuse)(step) {
+		return syscall.ENOSPC
+	}
 	fullAt := w.host.fullAt.Load()
 	if err == nil && fullAt != 0 && number >= fullAt && !strings.HasPrefix(step, "remove") {
 		return syscall.ENOSPC

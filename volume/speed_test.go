@@ -1,11 +1,17 @@
 package volume_test
 
 import (
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/volume"
 )
 
 // BenchmarkDisk compares cached reads and writes of a volume's file with those of a local one.
@@ -65,4 +71,66 @@ func BenchmarkDisk(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1000, "ns/op")
 	})
+}
+
+// BenchmarkMemory has 20 volumes checkpoint at once, again and again, and reports the most heap in use.
+func BenchmarkMemory(b *testing.B) {
+	for _, limit := range []int64{64 << 20, 256 << 20, 1 << 40} {
+		b.Run(fmt.Sprint(limit>>20, "MiB"), func(b *testing.B) {
+			h := newHost(b, startRepository(b, 1, 1))
+			h.options.MemoryBytes = limit
+			h.restart()
+			var busy sync.WaitGroup
+			for i := range 20 {
+				v := create(b, h, fmt.Sprint(i), map[string]int64{"disk": 0})
+				busy.Go(func() { rewrite(b, h, v) })
+			}
+			b.ReportMetric(float64(peakHeapDuring(busy.Wait)>>20), "peak-MiB")
+		})
+	}
+}
+
+// rewrite takes enough checkpoints of the same 24 MiB for one to wait for a merge.
+func rewrite(b *testing.B, h *host, v *volume.Volume) {
+	data := make([]byte, 16*block)
+	for range 4 {
+		for offset := int64(0); offset < 24<<20; offset += int64(len(data)) {
+			for at := 0; at < len(data); at += block {
+				_, _ = cryptorand.Read(data[at:][:block/4]) // it never fails
+			}
+			if _, err := v.File("disk").WriteAt(b.Context(), data, offset); err != nil {
+				b.Error(err)
+			}
+		}
+		checkpoint, err := v.Freeze()
+		if err == nil {
+			_, err = checkpoint.Publish(h.ctx(), volume.PublishOptions{Last: true})
+		}
+		if err != nil {
+			b.Error(err)
+			return
+		}
+		if err := h.repository.sdk.DeleteSnapshot(b.Context(), v.Status().Snapshot); err != nil {
+			b.Error(err)
+		}
+	}
+}
+
+func peakHeapDuring(wait func()) (peak uint64) {
+	runtime.GC()
+	done := make(chan struct{})
+	go func() {
+		wait()
+		close(done)
+	}()
+	for {
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		peak = max(peak, stats.HeapInuse)
+		select {
+		case <-done:
+			return peak
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
 }

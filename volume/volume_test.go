@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
@@ -26,24 +28,26 @@ func TestVolumes(t *testing.T) {
 	t.Parallel()
 	r := startRepository(t, 1, 2)
 	for name, test := range map[string]func(*testing.T, *host){
-		"FreezeIsAtomicAcrossFiles":               freezeIsAtomicAcrossFiles,
-		"CheckpointsArePublishedInOrder":          checkpointsArePublishedInOrder,
-		"OnlyWhatEqualsTheParentIsLeftOut":        onlyWhatEqualsTheParentIsLeftOut,
-		"ASmallCheckpointMakesOneRequest":         aSmallCheckpointMakesOneRequest,
-		"AForkOnTheSameHostFetchesNothing":        aForkOnTheSameHostFetchesNothing,
-		"FailedCheckpointsDoNotFillTheDisk":       failedCheckpointsDoNotFillTheDisk,
-		"ATokenHasOneSnapshotThroughADeath":       aTokenHasOneSnapshotThroughADeath,
-		"WritesStayOutOfAnUnfinishedCheckpoint":   writesStayOutOfAnUnfinishedCheckpoint,
-		"ARebootLeavesNothingToServe":             aRebootLeavesNothingToServe,
-		"DamageStaysWithItsVolume":                damageStaysWithItsVolume,
-		"AFenceIsAClearError":                     aFenceIsAClearError,
-		"AHoldThatWasTakenAwayIsReplaced":         aHoldThatWasTakenAwayIsReplaced,
-		"AMergeReleasesAllButTheMappedChain":      aMergeReleasesAllButTheMappedChain,
-		"ASlowMergeMissesNoLaterCheckpoint":       aSlowMergeMissesNoLaterCheckpoint,
-		"AFullChainIsMergedInTheForeground":       aFullChainIsMergedInTheForeground,
-		"ASandboxThatKeepsMovingStaysShallow":     aSandboxThatKeepsMovingStaysShallow,
-		"ARetainedImageOutlivesVolumesAndRestart": aRetainedImageOutlivesVolumesAndRestart,
-		"CheckpointsWaitForMemory":                checkpointsWaitForMemory,
+		"FreezeIsAtomicAcrossFiles":                   freezeIsAtomicAcrossFiles,
+		"CheckpointsArePublishedInOrder":              checkpointsArePublishedInOrder,
+		"OnlyWhatEqualsTheParentIsLeftOut":            onlyWhatEqualsTheParentIsLeftOut,
+		"ASmallCheckpointMakesOneRequest":             aSmallCheckpointMakesOneRequest,
+		"AForkOnTheSameHostFetchesNothing":            aForkOnTheSameHostFetchesNothing,
+		"FailedCheckpointsDoNotFillTheDisk":           failedCheckpointsDoNotFillTheDisk,
+		"ATokenHasOneSnapshotThroughADeath":           aTokenHasOneSnapshotThroughADeath,
+		"WritesStayOutOfAnUnfinishedCheckpoint":       writesStayOutOfAnUnfinishedCheckpoint,
+		"WritesStayOutOfAnUnfinishedCheckpointsFiles": writesStayOutOfAnUnfinishedCheckpointsFiles,
+		"AWriteThatWaitsForTheStoreDelaysNoFreeze":    aWriteThatWaitsForTheStoreDelaysNoFreeze,
+		"ARebootLeavesNothingToServe":                 aRebootLeavesNothingToServe,
+		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
+		"AFenceIsAClearError":                         aFenceIsAClearError,
+		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
+		"AMergeReleasesAllButTheMappedChain":          aMergeReleasesAllButTheMappedChain,
+		"ASlowMergeMissesNoLaterCheckpoint":           aSlowMergeMissesNoLaterCheckpoint,
+		"AFullChainIsMergedInTheForeground":           aFullChainIsMergedInTheForeground,
+		"ASandboxThatKeepsMovingStaysShallow":         aSandboxThatKeepsMovingStaysShallow,
+		"ARetainedImageOutlivesVolumesAndRestart":     aRetainedImageOutlivesVolumesAndRestart,
+		"CheckpointsWaitForMemory":                    checkpointsWaitForMemory,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -175,8 +179,8 @@ func aSmallCheckpointMakesOneRequest(t *testing.T, h *host) {
 		write(t, v, "disk", noise(100*block), i*100*block)
 		snapshot = publish(t, h, v)
 	}
-	other := newHost(t, h.repository)
-	v = open(t, other, "sandbox", snapshot)
+	other := h.another(snapshot)
+	v = other.Volume("sandbox")
 	for i := range int64(depth) {
 		write(t, v, "disk", noise(block), i*100*block)
 	}
@@ -291,6 +295,67 @@ func writesStayOutOfAnUnfinishedCheckpoint(t *testing.T, h *host) {
 	write(t, v, "disk", []byte{1}, 0)
 	close(written)
 	expectSnapshot(t, h.repository, publish(t, h, v), files{"disk": {1}})
+}
+
+func writesStayOutOfAnUnfinishedCheckpointsFiles(t *testing.T, h *host) {
+	v := create(t, h, "sandbox", map[string]int64{"disk": 0})
+	write(t, v, "disk", []byte{1}, 0)
+	// The disk refuses only records, from the one that says that the checkpoint is published.
+	var records atomic.Int64
+	refuse := func(step string) bool { return step == "write a record" && records.Add(1) > 1 }
+	h.refuse.Store(&refuse)
+	publish(t, h, v)
+	for _, b := range []byte{2, 3} {
+		write(t, v, "disk", []byte{b}, 0)
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		if _, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{}); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("on a full disk, Publish said: %v", err)
+		}
+	}
+	checkpoint, err := v.Freeze()
+	must(t, err)
+	_, _ = checkpoint.Publish(h.ctx(), volume.PublishOptions{}) // it waits until the others are folded
+	h.refuse.Store(nil)
+	expectSnapshot(t, h.repository, publish(t, h, v), files{"disk": {3}})
+}
+
+func aWriteThatWaitsForTheStoreDelaysNoFreeze(t *testing.T, h *host) {
+	want := files{"disk": noise(1 << 20)}
+	root := create(t, h, "root", map[string]int64{"disk": 0})
+	write(t, root, "disk", want["disk"], 0)
+	h = h.another(publish(t, h, root))
+	v := h.Volume("sandbox")
+	waiting := make(chan struct{}, 100)
+	resume := make(chan struct{})
+	stall := func(*http.Request) error {
+		waiting <- struct{}{}
+		<-resume
+		return nil
+	}
+	h.intercept.Store(&stall)
+	written := make(chan error)
+	go func() {
+		_, err := v.File("disk").WriteAt(h.ctx(), []byte("part"), 10)
+		written <- err
+	}()
+	<-waiting
+	want = want.written("disk", noise(block), 0)
+	write(t, v, "disk", want["disk"][:block], 0)
+	checkpoint, err := v.Freeze()
+	must(t, err)
+	defer checkpoint.Discard()
+	close(resume)
+	must(t, <-written)
+	h.intercept.Store(nil)
+	expect(t, v, want.written("disk", []byte("part"), 10))
+}
+
+// another returns a new host, on which a snapshot is open as "sandbox".
+func (h *host) another(snapshot *api.Snapshot) *host {
+	other := newHost(h.t, h.repository)
+	open(h.t, other, "sandbox", snapshot)
+	return other
 }
 
 func aRebootLeavesNothingToServe(t *testing.T, h *host) {
@@ -577,6 +642,35 @@ func checkpointsWaitForMemory(t *testing.T, h *host) {
 		})
 	}
 	all.Wait()
+}
+
+func TestAgesStayInOrderAcrossAMerge(t *testing.T) {
+	t.Parallel()
+	clockFile := filepath.Join(t.TempDir(), "clock")
+	setClock := func(offset string) {
+		must(t, os.WriteFile(clockFile, []byte(offset), 0o600))
+		time.Sleep(500 * time.Millisecond) // the node reads it ten times a second
+	}
+	h := newHost(t, startRepositoryWith(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.ClockFile = clockFile }}))
+	l, v := newLineage(t, h)
+	for range 2 {
+		l.step(h, v, volume.PublishOptions{})
+	}
+	// Wrong clocks publish one of its layers in the future, so only their order can date the later ones.
+	setClock("1h")
+	token := ids.TokenAt(time.Now().Add(time.Hour).UnixMilli(), 0, 1)
+	ahead, err := h.repository.sdk.Raw().Publish(t.Context(), &api.PublishRequest{Token: token.String(), Holder: h.holder, Head: l.newest.Head})
+	must(t, err)
+	setClock("0s")
+	must(t, h.repository.sdk.DeleteSnapshot(t.Context(), ahead.Snapshot.Id))
+	before := ahead.Snapshot.CreatedUnixMs
+	for range 20 {
+		l.step(h, v, volume.PublishOptions{Last: true})
+		if l.newest.CreatedUnixMs <= before {
+			t.Fatalf("at depth %d, a checkpoint is no younger than the one before it", v.Status().Depth)
+		}
+		before = l.newest.CreatedUnixMs
+	}
 }
 
 func TestARestartWaitsForNeitherCatalogNorStore(t *testing.T) {
