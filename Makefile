@@ -145,6 +145,7 @@ bench-generations: build ## Take 2,500 checkpoints and keep only the newest, on 
 
 volumes: ## Compare volumes with byte arrays through 40 long random runs, with deaths, full disks and kills of nodes
 	go test -count=1 -timeout 0 -parallel 4 -v -run ByteArrays ./volume -seeds 40 -moves 10000
+	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./volume -small-disk /mnt -moves 20000'
 
 .PHONY: audit
 audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/audit.md

@@ -131,7 +131,11 @@ type life struct {
 }
 
 func newHost(t testing.TB, r *repository) *host {
-	h := &host{t: t, repository: r, dir: t.TempDir()}
+	return newHostIn(t, r, t.TempDir())
+}
+
+func newHostIn(t testing.TB, r *repository, dir string) *host {
+	h := &host{t: t, repository: r, dir: dir}
 	h.options.BootID = "first"
 	h.register()
 	h.start()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -145,6 +146,9 @@ func (m *model) excuse(h *host, what string, err error) {
 	m.t.Helper()
 	if !h.dead() && !errors.Is(err, syscall.ENOSPC) {
 		m.t.Fatalf("%s: %v", what, err)
+	}
+	if _, real := errors.AsType[*fs.PathError](err); real {
+		m.counts["refusals by a real disk"]++
 	}
 }
 
@@ -394,6 +398,7 @@ func (m *model) addPages(s *sandbox, checkpoint *volume.Checkpoint, runs int) bo
 		m.change(s, "added pages", after, func() error {
 			err = checkpoint.Add("memory", []layer.Extent{extent}, bytes.NewReader(after["memory"]))
 			if err != nil {
+				s.host.fullAt.Store(0) // it must refuse even if there is room again
 				if _, refusal := checkpoint.Publish(s.host.ctx(), volume.PublishOptions{Namespace: m.namespace}); refusal == nil {
 					m.t.Fatal("half a checkpoint was published")
 				}

@@ -7,7 +7,11 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -16,6 +20,8 @@ var (
 	seeds = flag.Int("seeds", 2, "how many random runs to make")
 	first = flag.Uint64("first-seed", 1, "the seed of the first random run")
 	moves = flag.Int("moves", 1200, "how many things each random run does")
+
+	smallDisk = flag.String("small-disk", "", "an empty file system of under 64 MiB, for a test to fill")
 )
 
 func TestVolumesEqualByteArraysThroughEverything(t *testing.T) {
@@ -42,6 +48,41 @@ func TestVolumesEqualByteArraysThroughEverything(t *testing.T) {
 		}
 	})
 	t.Log("nodes killed:", stopKilling())
+	r.awaitEmpty(t)
+}
+
+// TestARealDiskFillsAgainAndAgain reaches what no injected fault does: the journal, the
+// cache and the scratch files, and writes that the kernel takes only in part.
+func TestARealDiskFillsAgainAndAgain(t *testing.T) {
+	if *smallDisk == "" {
+		t.Skip("it needs -small-disk, as in `make volumes`")
+	}
+	r := startRepository(t, 1, 1)
+	m := newModel(t, r, *first, 0)
+	m.hosts = []*host{newHostIn(t, r, filepath.Join(*smallDisk, "host"))}
+	var stop atomic.Bool
+	var filler sync.WaitGroup
+	filler.Go(func() {
+		ballast := filepath.Join(*smallDisk, "ballast")
+		data := make([]byte, 64<<20)
+		for !stop.Load() {
+			_ = os.WriteFile(ballast, data, 0o600) // it fails once the disk is full
+			time.Sleep(rand.N(30 * time.Millisecond))
+			_ = os.Remove(ballast)
+			time.Sleep(rand.N(100 * time.Millisecond))
+		}
+	})
+	defer stop.Store(true)
+	for range *moves {
+		m.move()
+	}
+	stop.Store(true)
+	filler.Wait()
+	m.finish()
+	t.Log(m.counts)
+	if m.counts["refusals by a real disk"] == 0 {
+		t.Error("the disk was never full")
+	}
 	r.awaitEmpty(t)
 }
 

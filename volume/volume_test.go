@@ -516,6 +516,12 @@ func aMergeReleasesAllButTheMappedChain(t *testing.T, h *host) {
 	l, v := newLineage(t, h)
 	mapped := l.files["memory"]
 	l.stepUntilMerged(h, v)
+	eventually(t, func() error {
+		if held := h.held(); held[v.Mapped().Head()] != 1 || len(held) > 3 { // a further merge may have one
+			return fmt.Errorf("the host holds %v, and maps %s", held, v.Mapped().Head())
+		}
+		return nil
+	})
 	h.restartCold() // which drops any further merge
 	v = h.Volume("sandbox")
 	h.awaitHolds(v.Mapped().Head(), l.newest.Head)
