@@ -54,7 +54,8 @@ func (c *chain) Retain() { c.users.Add(1) }
 
 // Release drops a user. Every record that names the chain counts as one.
 func (c *chain) Release() {
-	if c.users.Add(-1) == 0 && c.record.Owner != "" {
+	users := c.users.Add(-1)
+	if users == 0 && c.record.Owner != "" {
 		c.holds.release(c)
 	}
 }

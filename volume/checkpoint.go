@@ -143,8 +143,8 @@ type PublishOptions struct {
 // After an error nothing is lost: the next checkpoint has this one's changes. If ctx
 // ended during the last request, the snapshot may appear all the same, whole.
 func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
-	if !c.end() {
-		return nil, errEnded
+	if err := c.end(); err != nil {
+		return nil, err
 	}
 	defer c.letNextGo()
 	snapshot, err := c.publish(ctx, o)
@@ -162,8 +162,8 @@ func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	if c.failure != nil {
 		return nil, c.failure
 	}
-	if !v.m.tasks.begin() {
-		return nil, ErrClosed
+	if err := v.m.tasks.begin(); err != nil {
+		return nil, err
 	}
 	defer v.m.tasks.end()
 	ctx, cancel := within(ctx, v.ctx)
@@ -188,20 +188,23 @@ func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 // Discard gives up a checkpoint, and leaves its changes to the next one. It does
 // nothing after Publish, so it can be deferred.
 func (c *Checkpoint) Discard() {
-	if c.end() {
+	if err := c.end(); err == nil {
 		c.letNextGo()
 	}
 }
 
-// end refuses all further additions. It returns false if that was done before.
-func (c *Checkpoint) end() bool {
+// end refuses all further additions. It fails if that was done before.
+func (c *Checkpoint) end() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first := !c.ended
+	if c.ended {
+		return errEnded
+	}
 	c.ended = true
-	return first
+	return nil
 }
 
+// letNextGo lets the next checkpoint be published, once all earlier ones have ended too.
 func (c *Checkpoint) letNextGo() {
 	go func() {
 		_ = await(c.v.ctx, c.previous) // once the volume is closed, order no longer matters
@@ -212,11 +215,11 @@ func (c *Checkpoint) letNextGo() {
 
 // foldThrough makes one generation of those that failed checkpoints have left.
 func (v *Volume) foldThrough(generation uint64) {
-	if !v.m.tasks.begin() {
+	if err := v.m.tasks.begin(); err != nil {
 		return
 	}
 	defer v.m.tasks.end()
-	if v.publishing.take(v.ctx) != nil {
+	if err := v.publishing.take(v.ctx); err != nil {
 		return
 	}
 	defer v.publishing.give()

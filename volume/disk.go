@@ -182,7 +182,7 @@ func (d *disk) remove(kind string, id uint64) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if d.fault("remove a directory") == nil {
+	if err := d.fault("remove a directory"); err == nil {
 		_ = os.RemoveAll(d.path(kind, id)) // the next Manager removes what is left
 	}
 	return nil

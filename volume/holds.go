@@ -55,8 +55,8 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 		for _, k := range kept {
 			switch {
 			case k.Lost:
-			case found[k.Owner]:
-				h.releaseSecond(k)
+			case found[k.Owner] || headOfKept(k) != adopted[k.Owner].head():
+				h.releaseUseless(k)
 			default:
 				found[k.Owner] = true
 				adopted[k.Owner].inherit(k)
@@ -68,7 +68,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 		if err == nil {
 			break
 		}
-		if pause.Wait(ctx) != nil {
+		if err := pause.Wait(ctx); err != nil {
 			return
 		}
 		h.log.Warn("the holds of the volumes are not recovered yet", "error", err)
@@ -95,8 +95,17 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 	return h.journal.Recover(ctx, func(owner string) bool { return adopted[owner] != nil })
 }
 
-// releaseSecond ends a hold whose chain has another, as when it was being pinned again.
-func (h *holds) releaseSecond(k client.Kept) {
+func headOfKept(k client.Kept) string {
+	if k.Draft != nil {
+		return k.Draft.Head()
+	}
+	return k.Hold.Head()
+}
+
+// releaseUseless ends a hold whose chain has another, as when it was being pinned
+// again, or that is on another layer. A catalog that has been restored, and has
+// forgotten an AddLayers, makes a new layer when the request is repeated.
+func (h *holds) releaseUseless(k client.Kept) {
 	c := h.newChain(chainRecord{Owner: k.Owner})
 	c.inherit(k)
 	c.Release()

@@ -95,7 +95,10 @@ func (i *Image) Release() {
 		delete(m.images, i.id)
 	}
 	m.mu.Unlock()
-	if !last || !m.tasks.begin() {
+	if !last {
+		return
+	}
+	if err := m.tasks.begin(); err != nil {
 		return
 	}
 	defer m.tasks.end()

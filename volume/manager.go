@@ -158,8 +158,8 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 	if err := layer.CheckName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)
 	}
-	if !m.tasks.begin() {
-		return nil, ErrClosed
+	if err := m.tasks.begin(); err != nil {
+		return nil, err
 	}
 	defer m.tasks.end()
 	m.mu.Lock()
@@ -201,7 +201,8 @@ func (m *Manager) Volumes() []*Volume {
 
 // Close ends all work. It keeps the volumes and their holds for the next Manager.
 func (m *Manager) Close() error {
-	if !m.tasks.stop() {
+	first := m.tasks.stop()
+	if !first {
 		return nil
 	}
 	for _, v := range m.Volumes() {

@@ -36,7 +36,7 @@ func newPool(size int64) pool { return pool{size, semaphore.NewWeighted(size)} }
 // take waits for some bytes. A caller who needs more than there are runs alone.
 func (p pool) take(ctx context.Context, bytes int64) (release func(), err error) {
 	bytes = min(bytes, p.size)
-	if p.free.Acquire(ctx, bytes) != nil {
+	if err := p.free.Acquire(ctx, bytes); err != nil {
 		return nil, context.Cause(ctx)
 	}
 	return func() { p.free.Release(bytes) }, nil

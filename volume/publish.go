@@ -170,14 +170,18 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 func (v *Volume) finishInBackground() {
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
-		for v.publishing.take(v.ctx) == nil {
+		for {
+			if err := v.publishing.take(v.ctx); err != nil {
+				return
+			}
 			ctx, cancel := context.WithTimeout(v.ctx, finishRound)
 			err := v.finishEarlier(ctx)
 			cancel()
 			v.publishing.give()
-			if err == nil || pause.Wait(v.ctx) != nil {
+			if err == nil || v.ctx.Err() != nil {
 				return
 			}
+			_ = pause.Wait(v.ctx) // the next round sees that the volume is closed
 		}
 	})
 }

@@ -20,22 +20,22 @@ func newTasks(ctx context.Context) *tasks {
 	return t
 }
 
-// begin counts a task until end is called. It returns false once the Manager is closed.
-func (t *tasks) begin() bool {
+// begin counts a task until end is called. It fails once the Manager is closed.
+func (t *tasks) begin() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ctx.Err() != nil {
-		return false
+		return ErrClosed
 	}
 	t.running.Add(1)
-	return true
+	return nil
 }
 
 func (t *tasks) end() { t.running.Done() }
 
 // start runs a task in the background. It returns false if the Manager is closed.
 func (t *tasks) start(task func()) bool {
-	if !t.begin() {
+	if err := t.begin(); err != nil {
 		return false
 	}
 	go func() {

@@ -199,8 +199,8 @@ const releaseWait = 5 * time.Second
 // fails the checkpoints that are under way. It waits a little for the holds to be
 // released, and then leaves that to the background.
 func (v *Volume) Close(ctx context.Context) error {
-	if !v.m.tasks.begin() {
-		return ErrClosed
+	if err := v.m.tasks.begin(); err != nil {
+		return err
 	}
 	defer v.m.tasks.end()
 	v.cancel(ErrClosed)

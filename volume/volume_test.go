@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,6 +44,7 @@ func TestVolumes(t *testing.T) {
 		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
+		"AHoldOnAnotherLayerIsNotTrusted":             aHoldOnAnotherLayerIsNotTrusted,
 		"AMergeReleasesAllButTheMappedChain":          aMergeReleasesAllButTheMappedChain,
 		"ASlowMergeMissesNoLaterCheckpoint":           aSlowMergeMissesNoLaterCheckpoint,
 		"AFullChainIsMergedInTheForeground":           aFullChainIsMergedInTheForeground,
@@ -456,6 +459,36 @@ func aHoldThatWasTakenAwayIsReplaced(t *testing.T, h *host) {
 	h.restartCold()
 	expect(t, h.Volume("sandbox"), want)
 	must(t, h.Volume("sandbox").Close(h.ctx()))
+	h.awaitClean()
+}
+
+// A restored catalog may answer a repeated request with a hold on a new layer. Swapping
+// the owners in two records has the same effect.
+func aHoldOnAnotherLayerIsNotTrusted(t *testing.T, h *host) {
+	want := map[string][]byte{"a": noise(block), "b": noise(block)}
+	var paths, records, owners []string
+	for name, data := range want {
+		v := create(t, h, name, map[string]int64{"disk": 0})
+		write(t, v, "disk", data, 0)
+		publish(t, h, v)
+		path := filepath.Join(h.dir, "state", "volumes", fmt.Sprint(v.ID()), "record")
+		record, err := os.ReadFile(path)
+		must(t, err)
+		paths = append(paths, path)
+		records = append(records, string(record))
+		owners = append(owners, regexp.MustCompile(`"owner":"\w+"`).FindString(string(record)))
+	}
+	h.kill()
+	for i, path := range paths {
+		must(t, os.WriteFile(path, []byte(strings.Replace(records[i], owners[i], owners[1-i], 1)), 0o600))
+	}
+	h.restartCold()
+	for name, data := range want {
+		got, err := readFiles(h.ctx(), h.Volume(name))
+		must(t, err)
+		must(t, got.equal(files{"disk": data}))
+		must(t, h.Volume(name).Close(h.ctx()))
+	}
 	h.awaitClean()
 }
 

@@ -100,7 +100,8 @@ func (r *ring) add(id chunkID, data []byte) bool {
 	for i := range chunk.sums {
 		chunk.sums[i] = crc32.Checksum(data[i*layer.BlockSize:][:layer.BlockSize], castagnoli)
 	}
-	if !r.place(chunk, int64(len(data))) {
+	placed := r.place(chunk, int64(len(data)))
+	if !placed {
 		return false
 	}
 	_, err := r.file.WriteAt(data, chunk.offset)
@@ -118,7 +119,10 @@ func (r *ring) place(chunk *ringChunk, size int64) bool {
 	if r.closed {
 		return false
 	}
-	if r.next+size > r.size && !r.grow() {
+	if r.next+size > r.size {
+		r.grow()
+	}
+	if r.next+size > r.size {
 		if size > r.size {
 			return false
 		}
@@ -156,24 +160,22 @@ func (r *ring) forget(chunk *ringChunk) {
 	}
 }
 
-// grow takes more of the directory's bound, and reports whether it could.
-func (r *ring) grow() bool {
+// grow takes more of the directory's bound, if it can.
+func (r *ring) grow() {
 	if r.size+ringStep > r.disk.limit/ringShare {
-		return false
+		return
 	}
 	if r.file == nil {
 		file, err := os.CreateTemp(r.disk.dir, "decoded-")
 		if err != nil {
-			return false
+			return
 		}
 		_ = os.Remove(file.Name()) // it is only a name too many
 		r.file = file
 	}
-	if r.disk.reserveUnlisted(ringStep) != nil {
-		return false
+	if err := r.disk.reserveUnlisted(ringStep); err == nil {
+		r.size += ringStep
 	}
-	r.size += ringStep
-	return true
 }
 
 func (r *ring) close() {

@@ -155,7 +155,8 @@ func (g *generation) close() {
 }
 
 func (g *generation) release() {
-	if g.views.Add(-1) == 0 {
+	views := g.views.Add(-1)
+	if views == 0 {
 		go g.close() // freeing the pages of a removed file takes a while
 	}
 }

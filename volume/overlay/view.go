@@ -31,7 +31,8 @@ func newView(base Base, generations []*generation) *View {
 
 // Release ends the caller's use of the View.
 func (v *View) Release() {
-	if v.users.Add(-1) > 0 {
+	users := v.users.Add(-1)
+	if users > 0 {
 		return
 	}
 	for _, g := range v.generations {
