@@ -20,7 +20,7 @@ build: ## Build bin/tidemark
 demo: build ## Start a cluster, run the main job where one can watch it, and clean up
 	go run ./examples/demo
 
-demo-vm: build system-packages .tools/guest/initrd ## Checkpoint a QEMU microVM, fork it, and resume it, one fork lazily (needs Debian on x86-64)
+demo-vm: build system-packages .tools/vm/disk ## Checkpoint a real VM, fork it, and resume it on a cold host (needs root, /dev/fuse, and Debian on x86-64)
 	go run ./examples/vm
 
 .PHONY: bench-vm
@@ -33,9 +33,6 @@ bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoint
 .tools/vm/disk: $(wildcard lab/guest/image/*) | system-packages
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
 	lab/guest/image/build.sh $(@D)
-
-.tools/guest/initrd: $(wildcard examples/vm/guest/*)
-	examples/vm/guest/build.sh $(@D)
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores.
