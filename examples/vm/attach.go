@@ -73,7 +73,7 @@ func (d *demo) startAttach(ctx context.Context, dir string) (uri string, err err
 	a := d.attached
 	say("$ tidemark attach %s disk --socket nbd", a.snapshot.id)
 	a.attach = d.Command(ctx, d.Binary, "attach", a.snapshot.id, "disk", "--socket", filepath.Join(dir, "nbd"))
-	a.attach.Env = append(a.attach.Env, "TIDEMARK_HOLDER="+a.host.ID(), "TIDEMARK_STATE="+dir, "XDG_CACHE_HOME="+dir)
+	a.attach.Env = append(a.attach.Env, "TIDEMARK_HOLDER="+a.host.ID(), "TIDEMARK_STATE="+dir)
 	a.attach.Stderr = os.Stderr
 	output, err := a.attach.StdoutPipe()
 	if err != nil {

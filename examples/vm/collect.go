@@ -116,7 +116,9 @@ func (d *demo) untilBucket(ctx context.Context, held []*api.Layer, done func(key
 				return nil
 			}
 			if err == nil && !entry.IsDir() {
-				keys = append(keys, key)
+				// A big layer has more objects, whose keys are the first one's and a suffix.
+				first, _, _ := strings.Cut(key, ".")
+				keys = append(keys, first)
 			}
 			return err
 		})
@@ -125,6 +127,6 @@ func (d *demo) untilBucket(ctx context.Context, held []*api.Layer, done func(key
 				return false, errors.Join(err, fmt.Errorf("layer %s is held, and is not in the bucket", layer.Id))
 			}
 		}
-		return done(keys), err
+		return done(slices.Compact(keys)), err
 	})
 }

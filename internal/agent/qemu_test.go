@@ -1,0 +1,220 @@
+package agent_test
+
+import (
+	"bufio"
+	"context"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+const (
+	qemuProgram = "qemu-system-x86_64"
+	qemuMemory  = 16 * mib
+	// busyBytes is the part of its memory that the guest keeps changing.
+	busyBytes = 64 << 10
+)
+
+// A qemu is a real QEMU, whose whole guest is three instructions in its firmware.
+type qemu struct {
+	*qmp.Monitor
+	w      *world
+	cmd    *exec.Cmd
+	events string // the socket of another monitor
+}
+
+func (h host) qemuCommand(volume string) (cmd *exec.Cmd, dir string) {
+	dir, err := os.MkdirTemp(filepath.Dir(h.State), "qemu")
+	h.w.check(err)
+	firmware := make([]byte, 64<<10)
+	copy(firmware[0xfff0:], []byte{
+		0xfe, 0x07, // inc byte [bx]
+		0x81, 0xc3, 0x01, 0x10, // add bx, 0x1001
+		0xeb, 0xf8, // jmp to the first
+	})
+	h.w.check(os.WriteFile(dir+"/firmware", firmware, 0o600))
+	return exec.CommandContext(h.w.ctx, localtest.Binary(h.w), "volume", "qemu", volume, "--agent", h.State, "--",
+		needProgram(h.w.T, qemuProgram), "-M", "microvm", "-accel", "tcg", "-nodefaults", "-display", "none", "-bios", dir+"/firmware",
+		"-drive", "id=disk,if=none,format=raw,file="+h.Path(volume, "disk"),
+		"-drive", "id=slow,if=none,driver=null-co,latency-ns=1000000000",
+		"-qmp", "unix:"+dir+"/test,server=on,wait=off", "-qmp", "unix:"+dir+"/events,server=on,wait=off"), dir
+}
+
+func (h host) startQEMU(volume string) *qemu {
+	cmd, dir := h.qemuCommand(volume)
+	q := &qemu{w: h.w, cmd: cmd, events: dir + "/events"}
+	cmd.Stderr = h.w.Output()
+	h.w.check(cmd.Start())
+	h.w.Cleanup(q.kill)
+	h.w.eventually("QEMU's monitor answers", func() bool {
+		q.Monitor, _ = qmp.Dial(h.w.ctx, dir+"/test")
+		return q.Monitor != nil
+	})
+	h.w.Cleanup(q.Close)
+	q.awaitRunning()
+	return q
+}
+
+func (h host) wantQEMURefused(volume, reason string) {
+	h.w.Helper()
+	cmd, _ := h.qemuCommand(volume)
+	output, err := cmd.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), reason) {
+		h.w.Fatalf("starting QEMU should fail with %q, and ended with %v: %s", reason, err, output)
+	}
+}
+
+func (q *qemu) kill() {
+	_ = q.cmd.Process.Kill() // it may be gone already
+	_ = q.cmd.Wait()
+}
+
+func (q *qemu) awaitRunning() {
+	q.w.Helper()
+	q.w.eventually("the VM runs", func() bool {
+		status, err := q.Status()
+		q.w.check(err)
+		return status == "running"
+	})
+}
+
+// wantCheckpoint requires that a checkpoint of the paused VM has the memory that it sees.
+func (q *qemu) wantCheckpoint(h host, volume string) string {
+	q.w.Helper()
+	dir := q.w.TempDir()
+	q.w.check(q.Run("stop", nil, nil))
+	q.w.check(q.Run("pmemsave", qmp.Arguments{"val": 0, "size": busyBytes, "filename": dir + "/seen"}, nil))
+	snapshot := h.checkpoint(volume)
+	q.w.check(q.Run("cont", nil, nil))
+	q.w.run("restore", snapshot, dir, "memory")
+	q.w.check(os.Truncate(dir+"/memory", busyBytes))
+	seen, err := os.ReadFile(dir + "/seen")
+	q.w.check(err)
+	q.w.wantFile(dir+"/memory", seen)
+	return snapshot
+}
+
+func TestQEMUIsCheckpointedAndForked(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	source := h.startQEMU("vm")
+	h.wantQEMURefused("vm", "QEMU is running on volume vm")
+
+	// With MADV_HUGEPAGE, the kernel would list "hg" among the mapping's flags.
+	areas, err := os.ReadFile("/proc/" + strconv.Itoa(source.cmd.Process.Pid) + "/smaps")
+	w.check(err)
+	flags := regexp.MustCompile(`(?s)/vm/memory\n.*?VmFlags:([^\n]*)`).FindSubmatch(areas)
+	if flags == nil || strings.Contains(string(flags[1]), " hg") {
+		t.Errorf("the flags of QEMU's memory are %q", flags)
+	}
+
+	first := h.checkpoint("vm")
+	h.open("fork", first)
+	h.open("twin", first)
+	source.awaitRunning()
+	fork := h.startQEMU("fork")
+	h.wantRefusal(1, "the disks of another volume", "checkpoint", "twin", "--qmp", fork.events)
+	snapshot := fork.wantCheckpoint(h, "fork")
+
+	// Each of these would pair a memory with a disk of another moment.
+	fork.kill()
+	h.wantQEMURefused("fork", "has changed since it was opened")
+	h.wantRefusal(1, "no QEMU is running", "checkpoint", "fork")
+	h.open("idle", snapshot)
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "idle"})
+	w.wantError("a checkpoint that names no VMM", err, api.InvalidArgument)
+
+	h.open("disks", h.volume("checkpoint", "fork", "--no-vm"))
+	_, err = os.Stat(h.Path("disks", vmm.StateFile))
+	w.wantError("the state of a VM that was left out", err, os.ErrNotExist)
+	h.startQEMU("disks")
+}
+
+func TestQEMUGoesOnIfTheAgentIsKilledDuringThePause(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.needResend()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	server := h.Status().ServerPid
+
+	events, err := net.Dial("unix", q.events)
+	w.check(err)
+	defer events.Close()
+	w.check(events.SetDeadline(time.Now().Add(patience)))
+	_, err = events.Write([]byte(`{"execute": "qmp_capabilities"}`))
+	w.check(err)
+	lines := bufio.NewReader(events)
+	awaitLine := func(with string) {
+		for line := ""; !strings.Contains(line, with); {
+			line, err = lines.ReadString('\n')
+			w.check(err)
+		}
+	}
+	awaitLine(`"return"`)
+
+	// Stopping waits for this write, which takes a second.
+	_, err = q.Human(`qemu-io slow "aio_write -q 0 4k"`)
+	w.check(err)
+	// This caller does not come back, so only the next server can resume the VM.
+	caller, leave := context.WithCancel(w.ctx)
+	go func() { _, _ = h.CheckpointVolume(caller, &api.CheckpointVolumeRequest{Name: "vm"}) }()
+	awaitLine(`"STOP"`)
+	leave()
+	w.check(syscall.Kill(int(server), syscall.SIGKILL))
+	awaitLine(`"RESUME"`)
+	q.wantCheckpoint(h, "vm")
+
+	// These kills land anywhere in a checkpoint, whose caller repeats it.
+	for range 10 {
+		checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+			return nil, err
+		})
+		time.Sleep(rand.N(20 * time.Millisecond))
+		h.KillServer()
+		w.check(checkpoint.await())
+		q.awaitRunning()
+	}
+	q.wantCheckpoint(h, "vm")
+}
+
+func TestAResumeThatDoesNotFitIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	h.startQEMU("vm")
+	snapshot := h.checkpoint("vm")
+	h.open("newer", snapshot)
+	_, err := h.PrepareQemu(w.ctx, &api.PrepareQemuRequest{Name: "newer", Version: "99.0.0"})
+	w.wantError("another release of QEMU", err, api.DoesNotFit)
+	_, err = h.PrepareQemu(w.ctx, &api.PrepareQemuRequest{Name: "newer", Version: "99.0.0", Force: true})
+	w.check(err)
+
+	h.create("fc", map[string]int64{"memory": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	f.run(1)
+	snapshot = h.volume("checkpoint", "fc", "--firecracker", f.socket)
+	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", Snapshot: snapshot, Vmm: "firecracker/1.16.0"})
+	w.wantError("another release of Firecracker", err, api.DoesNotFit)
+	if !strings.Contains(err.Error(), "saved by firecracker 1.15.0") {
+		t.Errorf("the refusal gives no reason: %v", err)
+	}
+	_, err = os.Stat(h.Path("fork", "memory"))
+	w.wantError("a volume that was refused", err, os.ErrNotExist)
+	h.volume("open", "fork", snapshot, "--vmm", "firecracker/1.15.2")
+}
