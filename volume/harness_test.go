@@ -103,9 +103,11 @@ type host struct {
 
 	// steps counts changes to the disk, and each side of every request.
 	steps atomic.Int64
+	// diskSteps counts only the changes to the disk.
+	diskSteps atomic.Int64
 	// dieAt is the step that the process does not live to take, or 0.
 	dieAt atomic.Int64
-	// fullAt is the step from which on the disk is full, or 0.
+	// fullAt is the change to the disk from which on it is full, or 0.
 	fullAt atomic.Int64
 	// refuse, if set, says whether the disk has no room for a step.
 	refuse atomic.Pointer[func(step string) bool]
@@ -244,25 +246,26 @@ type wire struct {
 	life *life
 }
 
-func (w wire) step(name string) (number int64, err error) {
+func (w wire) step(name string) error {
 	if w.life.ctx.Err() != nil {
-		return 0, errDead
+		return errDead
 	}
 	if tell := w.host.onStep.Load(); tell != nil {
 		(*tell)(name)
 	}
-	number = w.host.steps.Add(1)
+	number := w.host.steps.Add(1)
 	if number == w.host.dieAt.Load() {
 		w.life.die()
 	}
 	if w.life.ctx.Err() != nil {
-		return 0, errDead
+		return errDead
 	}
-	return number, nil
+	return nil
 }
 
 func (w wire) changeDisk(step string) error {
-	number, err := w.step(step)
+	err := w.step(step)
+	number := w.host.diskSteps.Add(1)
 	if refuse := w.host.refuse.Load(); err == nil && refuse != nil && (*refuse)(step) {
 		return syscall.ENOSPC
 	}
@@ -287,7 +290,7 @@ type nodeConn struct {
 }
 
 func (c nodeConn) Write(p []byte) (int, error) {
-	if _, err := c.step("send to a node"); err != nil {
+	if err := c.step("send to a node"); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(p)
@@ -295,7 +298,7 @@ func (c nodeConn) Write(p []byte) (int, error) {
 
 func (c nodeConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if _, err := c.step("hear from a node"); err != nil {
+	if err := c.step("hear from a node"); err != nil {
 		return 0, err
 	}
 	return n, err
@@ -308,7 +311,7 @@ type storeTransport struct {
 
 func (s *storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	h := s.host
-	if _, err := s.step("send to the store"); err != nil {
+	if err := s.step("send to the store"); err != nil {
 		return nil, err
 	}
 	if intercept := h.intercept.Load(); intercept != nil {
@@ -333,7 +336,7 @@ func (s *storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.step("hear from the store")
+	err = s.step("hear from the store")
 	if err != nil || fault == 1 {
 		resp.Body.Close()
 		return nil, errors.New("the reply was lost")

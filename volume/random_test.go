@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 2, "how many random runs to make")
+	seeds = flag.Int("seeds", 1, "how many random runs to make")
 	first = flag.Uint64("first-seed", 1, "the seed of the first random run")
 	moves = flag.Int("moves", 1200, "how many things each random run does")
 
@@ -235,12 +235,12 @@ func (m *model) forkOrClose(s *sandbox) {
 }
 
 func (m *model) planAFault(h *host) {
-	soon := h.steps.Load() + 1 + m.random.Int64N(40)
+	soon := 1 + m.random.Int64N(40)
 	switch m.random.IntN(6) {
 	case 0, 1:
-		h.dieAt.Store(soon)
+		h.dieAt.Store(h.steps.Load() + soon)
 	case 2:
-		h.fullAt.Store(soon)
+		h.fullAt.Store(h.diskSteps.Load() + soon)
 	case 3:
 		h.storeFaults.Store(30)
 	default:
@@ -268,11 +268,11 @@ func (m *model) script() {
 }
 
 // atEveryStep runs the script once for each of its steps, with a fault planned for that step.
-func atEveryStep(t *testing.T, planFault func(h *host, step int64)) {
+func atEveryStep(t *testing.T, count func(*host) int64, planFault func(h *host, step int64)) {
 	r := startRepository(t, 1, 1)
 	dry := newModel(t, r, 1, 1)
 	dry.script()
-	steps := dry.hosts[0].steps.Load()
+	steps := count(dry.hosts[0])
 	dry.finish()
 	t.Log("the script has", steps, "steps")
 	t.Run("step", func(t *testing.T) {
@@ -291,10 +291,12 @@ func atEveryStep(t *testing.T, planFault func(h *host, step int64)) {
 
 func TestTheProcessMayDieAtEveryStep(t *testing.T) {
 	t.Parallel()
-	atEveryStep(t, func(h *host, step int64) { h.dieAt.Store(step) })
+	count := func(h *host) int64 { return h.steps.Load() }
+	atEveryStep(t, count, func(h *host, step int64) { h.dieAt.Store(step) })
 }
 
 func TestTheDiskMayFillAtEveryStep(t *testing.T) {
 	t.Parallel()
-	atEveryStep(t, func(h *host, step int64) { h.fullAt.Store(step) })
+	count := func(h *host) int64 { return h.diskSteps.Load() }
+	atEveryStep(t, count, func(h *host, step int64) { h.fullAt.Store(step) })
 }

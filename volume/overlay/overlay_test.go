@@ -1,0 +1,85 @@
+package overlay
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"testing"
+)
+
+// ones is a base with one huge file, all of whose bytes are 1.
+type ones struct{}
+
+const hugeSize = 1 << 40
+
+func (ones) Sizes() map[string]int64 { return map[string]int64{"disk": hugeSize} }
+func (ones) Retain()                 {}
+func (ones) Release()                {}
+
+func (ones) ReadAt(_ context.Context, _ string, p []byte, _ int64) error {
+	copy(p, bytes.Repeat([]byte{1}, len(p)))
+	return nil
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The tests of package volume use small files. This one works on a window of a huge
+// one, in the middle of which one page of the block map ends and the next begins.
+func TestAWindowAcrossTwoPagesOfTheMapEqualsAnArray(t *testing.T) {
+	const (
+		window = 40 * blockSize
+		start  = 1000*blocksPerPage*blockSize - window/2
+	)
+	ctx := t.Context()
+	dir := t.TempDir()
+	open := func() *Overlay {
+		o, err := Open(dir, ones{}, Options{Fault: func(string) error { return nil }})
+		must(t, err)
+		return o
+	}
+	o := open()
+	defer func() { o.Close() }()
+	want := bytes.Repeat([]byte{1}, window)
+	random := rand.New(rand.NewPCG(1, 1))
+	for step := range 2000 {
+		unit := []int{1, blockSize}[random.IntN(2)]
+		from := random.IntN(window/unit) * unit
+		part := want[from:min(window, from+(1+random.IntN(10*blockSize/unit))*unit)]
+		offset := start + int64(from)
+		switch roll := random.IntN(100); {
+		case roll < 55:
+			copy(part, bytes.Repeat([]byte{byte(step)}, len(part)))
+			must(t, o.WriteAt(ctx, "disk", part, offset))
+		case roll < 75:
+			clear(part)
+			must(t, o.PunchHole(ctx, "disk", offset, int64(len(part))))
+		case roll < 80 && step > 1000:
+			clear(want[from:])
+			must(t, o.Truncate("disk", offset))
+			must(t, o.Truncate("disk", hugeSize))
+		case roll < 92:
+			_, err := o.Freeze()
+			must(t, err)
+		case roll < 96:
+			generation, err := o.Freeze()
+			must(t, err)
+			must(t, o.Fold(ctx, 1, generation))
+		default:
+			o.Close()
+			o = open()
+		}
+		view, err := o.View(Newest)
+		must(t, err)
+		got := make([]byte, window)
+		_, err = view.ReadAt(ctx, "disk", got, start)
+		view.Release()
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("after step %d the window is wrong (%v)", step, err)
+		}
+	}
+}
