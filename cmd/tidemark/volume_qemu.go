@@ -33,7 +33,7 @@ memory file sets the size. docs/qemu.md is the guide.`,
 			return err
 		}
 		req.Name = args[0]
-		req.Version, err = vmm.QEMUVersion(ctx, program)
+		req.Version, err = vmm.RememberedQEMUVersion(ctx, program)
 		if err != nil {
 			return err
 		}

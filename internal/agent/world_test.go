@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -46,6 +47,8 @@ type world struct {
 	// While refusing is set, the store fails each download and counts it in refused.
 	refusing atomic.Bool
 	refused  atomic.Int64
+	// downloaded counts the bytes that the store has set out to send.
+	downloaded atomic.Int64
 }
 
 func newWorld(t *testing.T, nodes int) *world {
@@ -61,6 +64,8 @@ func newWorld(t *testing.T, nodes int) *world {
 			return
 		}
 		store.ServeHTTP(out, r)
+		length, _ := strconv.ParseInt(out.Header().Get("Content-Length"), 10, 64)
+		w.downloaded.Add(length)
 	}}
 	t.Cleanup(tap.Close)
 	w.cluster = localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Front: tap.Front, Configure: func(_ int, c *config.Node) {

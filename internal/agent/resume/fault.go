@@ -73,27 +73,34 @@ func (p *Prefetcher) follow(work func()) {
 	}()
 }
 
+// A neighbourhood is the pages that are pushed after a fault: those of one chunk
+// that lie near the fault, or if the page was zeros, the zeros in a range of a chunk's size.
+type neighbourhood struct {
+	chunk *layer.Chunk
+	zeros int64 // where that range begins
+}
+
 func (m *memory) pushAround(offset int64) error {
-	var chunk *layer.Chunk
+	var n neighbourhood
 	for piece := range m.file().Pieces(offset, 1) {
-		chunk = piece.Chunk
+		n.chunk = piece.Chunk
 	}
-	start := max(0, offset-pushReach)
-	length := int64(2 * pushReach)
-	var key any = chunk
-	if chunk == nil {
-		start = offset / layer.ChunkSize * layer.ChunkSize
-		length = layer.ChunkSize
-		key = start
+	near := layer.Extent{Offset: max(0, offset-pushReach), Length: 2 * pushReach}
+	if n.chunk == nil {
+		n.zeros = offset / layer.ChunkSize * layer.ChunkSize
+		near = layer.Extent{Offset: n.zeros, Length: layer.ChunkSize}
 	}
-	if !m.beginPush(key) {
+	// The faults that arrive during a push must not repeat it.
+	_, isBusy := m.pushing.LoadOrStore(n, true)
+	if isBusy {
 		return nil
 	}
-	defer m.endPush(key)
+	defer m.pushing.Delete(n)
 	buffer := buffers.Get().(*[layer.MaxChunkSize]byte)
 	defer buffers.Put(buffer)
-	for piece := range m.file().Pieces(start, length) {
-		if piece.Chunk != chunk || piece.Offset == offset && piece.Length == pageSize {
+	for piece := range m.file().Pieces(near.Offset, near.Length) {
+		isTheFault := piece.Offset == offset && piece.Length == pageSize
+		if piece.Chunk != n.chunk || isTheFault {
 			continue
 		}
 		data := buffer[:piece.Length]
@@ -109,18 +116,3 @@ func (m *memory) pushAround(offset int64) error {
 }
 
 var buffers = sync.Pool{New: func() any { return new([layer.MaxChunkSize]byte) }}
-
-// beginPush keeps the faults that arrive during a push from repeating it.
-func (m *memory) beginPush(key any) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	isFirst := !m.pushing[key]
-	m.pushing[key] = true
-	return isFirst
-}
-
-func (m *memory) endPush(key any) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	delete(m.pushing, key)
-}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,17 +50,17 @@ func newLearner(m *memory) *learner {
 func (p *Prefetcher) learnerOf(v *volume.Volume) *learner {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.learner[v]
+	return p.learners[v]
 }
 
 // Forget ends the learning from a volume that is being closed.
 func (p *Prefetcher) Forget(v *volume.Volume) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.learner[v]
+	l := p.learners[v]
 	if l != nil {
 		l.cancel()
-		delete(p.learner, v)
+		delete(p.learners, v)
 	}
 }
 
@@ -124,15 +126,11 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
 		return nil
 	}
-	l.mu.Lock()
-	pid := l.vmm
-	l.mu.Unlock()
-	if pid == 0 {
-		return nil
-	}
-	pages, err := l.scan(pid)
-	if err == nil { // otherwise the VMM has ended, and the earlier scans must do
-		l.add(pid, pages)
+	for _, pid := range l.suspects() {
+		pages, err := l.scan(pid)
+		if err == nil { // otherwise it is no VMM, or it has ended and the earlier scans must do
+			l.add(pid, pages)
+		}
 	}
 
 	l.mu.Lock()
@@ -145,7 +143,7 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	if inherited.servesAs(learnt) {
 		return nil
 	}
-	err = checkpoint.SetFile(ListFile, learnt.encode())
+	err := checkpoint.SetFile(ListFile, learnt.encode())
 	if err == nil && p.o.CopyPages {
 		err = recordCopy(l.ctx, checkpoint, learnt)
 	}
@@ -153,6 +151,16 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 		l.recorded = learnt
 	}
 	return err
+}
+
+// suspects returns the VMM, or if none is known yet, the processes that may be it.
+func (l *learner) suspects() []int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.vmm != 0 {
+		return []int{l.vmm}
+	}
+	return slices.Collect(maps.Keys(l.candidates))
 }
 
 // hasData tells a VM that was resumed from one that booted, on a memory file of

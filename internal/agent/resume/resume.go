@@ -46,9 +46,9 @@ type Prefetcher struct {
 	// for each that is following up a fault.
 	decoding, following chan struct{}
 
-	mu      sync.Mutex
-	images  map[*volume.Image]*memory
-	learner map[*volume.Volume]*learner
+	mu       sync.Mutex
+	images   map[*volume.Image]*memory
+	learners map[*volume.Volume]*learner
 }
 
 // A memory is the state of one mapped file, which forks share.
@@ -64,12 +64,13 @@ type memory struct {
 	// listed is closed once set is set.
 	listed chan struct{}
 	set    workingSet
+	// pushing has each neighbourhood that is being pushed.
+	pushing sync.Map
 
 	mu       sync.Mutex
 	loading  bool
 	loadedAt time.Time
 	fetched  map[region]bool
-	pushing  map[any]bool
 }
 
 // New returns a Prefetcher that has nothing to do yet.
@@ -81,7 +82,7 @@ func New(o Options) *Prefetcher {
 		decoding:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
-		learner:   map[*volume.Volume]*learner{},
+		learners:  map[*volume.Volume]*learner{},
 	}
 }
 
@@ -94,7 +95,7 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m, isNew := p.memoryOf(v.Mapped())
-	p.learner[v] = newLearner(m)
+	p.learners[v] = newLearner(m)
 	if !m.beginLoad() {
 		return
 	}
@@ -133,7 +134,7 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 	m = &memory{
 		Prefetcher: p, image: image,
 		opened: make(chan struct{}), listed: make(chan struct{}),
-		fetched: map[region]bool{}, pushing: map[any]bool{},
+		fetched: map[region]bool{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.images[image] = m
