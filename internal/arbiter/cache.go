@@ -19,6 +19,8 @@ import (
 type cache struct {
 	engine.Shard
 	tables [256][]atomic.Pointer[cached] // by a key's first byte
+	// keepsWrites says which tables keep the rows that are committed, and not only those that are read.
+	keepsWrites [256]bool
 }
 
 // A cached is a row, or with no key the mark of a commit in flight. A slot
@@ -35,7 +37,8 @@ func newCached(key, value []byte, found bool) *cached {
 
 func newCache(shard engine.Shard, slots int) *cache {
 	c := &cache{Shard: shard}
-	for _, table := range catalog.Reread {
+	for _, table := range slices.Concat(catalog.Reread, catalog.ReadAhead) {
+		c.keepsWrites[table] = slices.Contains(catalog.Reread, table)
 		c.tables[table] = make([]atomic.Pointer[cached], max(slots, 1))
 	}
 	return c
@@ -75,8 +78,13 @@ func (c *cache) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		if err := wait(); err != nil {
 			return err
 		}
+		vacant := newCached([]byte{0}, nil, false) // no table has this key
 		c.eachRow(batch, func(op engine.Op, key, value []byte) {
-			c.slot(key).CompareAndSwap(inFlight, newCached(key, value, op == engine.Put)) // fails if a later commit has begun
+			row := vacant
+			if c.keepsWrites[key[0]] {
+				row = newCached(key, value, op == engine.Put)
+			}
+			c.slot(key).CompareAndSwap(inFlight, row) // fails if a later commit has begun
 		})
 		return nil
 	}

@@ -41,7 +41,11 @@ func (tx *Tx) LoadFiller(req Request, parent ids.Layer, batch []Filler, answer L
 			if f.Back > 0 {
 				under = layers[i-f.Back]
 			}
-			layers[i] = tx.addChild(under, Layer{State: Sealed, Filler: true, Spec: Spec{Kind: FillerName, Size: f.Size, SHA256: f.SHA256}})
+			layer := Layer{State: Sealed, Filler: true, Spec: Spec{Kind: FillerName, Size: f.Size, SHA256: f.SHA256}}
+			if f.Publish {
+				layer.published = tx.env.Now
+			}
+			layers[i] = tx.addChild(under, layer)
 			if f.Publish {
 				tx.publishFiller(layers[i].ID)
 			}

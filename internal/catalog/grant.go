@@ -30,6 +30,21 @@ type Pin struct {
 	Layer    ids.Layer
 }
 
+// PreparePin reads the rows that Pin will, so that the arbiter finds them in its
+// cache. A read from the engine may wait for the disk or for a commit to be
+// applied, and in the order it would hold up every other decision.
+func (c Committed) PreparePin(req Pin) {
+	c.has(tokenKey(req.Token))
+	if req.Snapshot.Serial != 0 {
+		c.has(snapshotKey(req.Snapshot.Serial))
+	} else {
+		c.has(layerKey(req.Layer.Serial))
+	}
+}
+
+// PrepareRelease is PreparePin for Release.
+func (c Committed) PrepareRelease(id ids.Hold) { c.has(holdKey(id)) }
+
 // Pin grants a hold on a sealed layer.
 func (tx *Tx) Pin(req Pin) (Hold, error) {
 	rec, err := tx.once(req.Request, func() (record, error) {
@@ -115,6 +130,9 @@ type Add struct {
 	// ParentPublished comes with a forwarded request: it is LastPublished of
 	// the parent, which only the parent's shard knows.
 	ParentPublished int64
+	// FewSiblings says that the parent was just seen not to be popular, which spares
+	// the order a scan that may go to the disk. It only steers, so it may be wrong.
+	FewSiblings bool
 }
 
 // Added is the answer to an Add: the layers and their hold or, if Forwarded,
@@ -147,8 +165,10 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if err := tx.whole(parent.ID); err != nil {
 			return record{}, err
 		}
-		if to := tx.place(req.Token, parent); to != tx.shard {
-			return record{outcome: forwarded, shard: to}, nil
+		if !req.FewSiblings {
+			if to := tx.place(req.Token, parent); to != tx.shard {
+				return record{outcome: forwarded, shard: to}, nil
+			}
 		}
 		if err := tx.mayIssue(); err != nil {
 			return record{}, err

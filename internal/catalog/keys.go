@@ -70,6 +70,10 @@ const (
 // Reread has the tables whose rows are often read twice.
 var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo}
 
+// ReadAhead has the tables whose rows are read just before a decision and in it,
+// and are seldom read soon after they are written.
+var ReadAhead = []byte{tableToken, tableHold}
+
 // A key is built by appending fields to a table.
 type key []byte
 

@@ -50,10 +50,15 @@ func (tx *Tx) worthForwarding(to ids.Shard) bool {
 
 func (tx *Tx) isPopular(parent uint64) bool {
 	known := slot(tx.State.memo.popular[:], parent)
-	if *known != parent && tx.count(in(tableKeeper).serial(parent).tag(byChild), popular) == popular {
+	if *known != parent && tx.HasManyChildren(tx.layerID(parent)) {
 		*known = parent
 	}
 	return *known == parent
+}
+
+// HasManyChildren reports whether a layer is popular enough to share its next children out.
+func (v *View) HasManyChildren(parent ids.Layer) bool {
+	return v.count(in(tableKeeper).serial(parent.Serial).tag(byChild), popular) == popular
 }
 
 // A ShardLoad is how a shard is doing. It only steers place, so it may be wrong.

@@ -10,6 +10,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -29,8 +31,8 @@ var (
 
 // A Signer makes and checks proofs. It is safe for concurrent use.
 type Signer struct {
-	key []byte
-	now func() time.Time
+	macs sync.Pool // of hash.Hash, with the key
+	now  func() time.Time
 }
 
 // NewSigner derives its key from the store's secret key. Every node has that
@@ -38,7 +40,8 @@ type Signer struct {
 func NewSigner(storeSecret string, repository ids.Repository, now func() time.Time) *Signer {
 	mac := hmac.New(sha256.New, []byte(storeSecret))
 	mac.Write([]byte("tidemark proof of a hold, version 1, in " + repository))
-	return &Signer{key: mac.Sum(nil), now: now}
+	key := mac.Sum(nil)
+	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, now: now}
 }
 
 // Sign returns a proof of a hold that its shard has just confirmed. It has the
@@ -58,7 +61,9 @@ func (s *Signer) Sign(hold ids.Hold, chain []catalog.Entry) []byte {
 }
 
 func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
-	mac := hmac.New(sha256.New, s.key)
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
+	mac.Reset()
 	mac.Write([]byte(hold.String() + " "))
 	mac.Write(body)
 	return mac.Sum(nil)

@@ -11,10 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/trunk"
 )
-
-// callTimeout ends a call whose client would wait for ever.
-const callTimeout = 20 * time.Second
 
 // A door is what every call comes in by, as an HTTP request or on a trunk. It
 // bounds the number and the length of calls, and times them.
@@ -67,9 +65,11 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
 		api.AdminServiceSettleProcedure:
 	default:
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, callTimeout)
-		defer cancel()
+		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > trunk.CallTimeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, trunk.CallTimeout)
+			defer cancel()
+		}
 	}
 	o := &origin{Context: ctx, class: class, fromPeer: header.Get(fromHeader) != ""}
 	err = call(o)

@@ -20,12 +20,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	if f.err != nil {
 		return nil, f.err
 	}
-	// A read from disk would hold up the whole order, so it is made here first.
-	if view := s.Arbiter.Committed(); pin.Snapshot.Serial != 0 {
-		_, _ = view.Snapshot(pin.Snapshot)
-	} else {
-		_, _ = view.Layer(pin.Layer)
-	}
+	s.Arbiter.Committed().PreparePin(pin)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
 
@@ -37,6 +32,15 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil
+	}
+	fullyPacked := req.Presign && req.PackUrls && req.Packed
+	if fullyPacked {
+		if recent := s.recentChain(hold.Layer); recent != nil {
+			reply.PackedChain = recent.chain
+			reply.PackedUrls = recent.urls
+			reply.Renewal = s.renewal(hold.ID, recent.entries)
+			return reply, nil
+		}
 	}
 	// The hold keeps the chain, and chains never change, so it is read outside
 	// the order. That fails only if the hold has just ended, as a retry will say.
@@ -57,6 +61,9 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	needsTransfers := req.Presign && reply.PackedUrls == nil
 	if req.Packed && !needsTransfers {
 		reply.PackedChain = s.packedReply(entries)
+		if fullyPacked {
+			s.rememberChain(&signedChain{entries: entries, chain: reply.PackedChain, urls: reply.PackedUrls})
+		}
 		return reply, nil
 	}
 	chain := sealedLayers(entries)
@@ -78,6 +85,7 @@ func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx
 	if f.err != nil {
 		return nil, f.err
 	}
+	s.Arbiter.Committed().PrepareRelease(hold)
 	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
 }
 

@@ -25,6 +25,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return s.renewUploads(ctx, req, add)
 	}
 	if add.Parent.Serial != 0 {
+		add.FewSiblings = !s.Arbiter.Committed().HasManyChildren(add.Parent)
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
 	}
 	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })

@@ -40,6 +40,8 @@ type Shard struct {
 	Announce func(context.Context) error
 	// Well reports whether other shards may forward to this one. Nil means that they may.
 	Well func() bool
+
+	recent recentChains
 }
 
 // decide answers nothing, not even a read, unless this history may own the shard (I15).

@@ -92,6 +92,9 @@ func serve[Req any, Reply proto.Message](procedure string, call func(context.Con
 	}}
 }
 
+// CallTimeout ends a call whose client would wait for ever.
+const CallTimeout = 20 * time.Second
+
 // workerLife is how long a goroutine waits for another call. Using it again
 // saves growing a new stack, and ending it frees what a burst has left behind.
 const workerLife = 5 * time.Second
@@ -238,7 +241,7 @@ func (s *session) dispatch(j job) error {
 		return errors.ErrUnsupported
 	}
 	// The calls have no parent context, whose lock they would all contend for.
-	j.ctx, s.running[j.call] = context.WithCancel(context.Background())
+	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), CallTimeout)
 	select {
 	case s.idle <- j:
 	default:
