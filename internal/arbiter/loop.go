@@ -16,6 +16,8 @@ const (
 	maxDecisions, maxWrites = 2048, 16384
 	// backgroundShare is how many background decisions each group has room for.
 	backgroundShare = 4
+	// grantsAtOnce is how many grants are decided before the loop looks for other events.
+	grantsAtOnce = 32
 )
 
 // gap is how long after the cut of a group the next may be cut. Most of a
@@ -23,7 +25,12 @@ const (
 // a time in proportion to its rate. A lone caller never waits (journal/log-sync.md).
 func gap(decisions int) time.Duration {
 	const scale, longest = 750 * time.Microsecond, 8 * time.Millisecond
-	return min(time.Duration(math.Sqrt(float64(decisions-1))*float64(scale)), longest)
+	// A node has several shards, each too quiet for the square root to matter.
+	// Their commits were two fifths of its work (journal/cost-of-a-call.md).
+	const step, usual = 1250 * time.Microsecond, 5 * time.Millisecond
+	others := time.Duration(decisions - 1)
+	busy := time.Duration(math.Sqrt(float64(others)) * float64(scale))
+	return min(max(min(others*step, usual), busy), longest)
 }
 
 type call struct {
@@ -113,12 +120,14 @@ func (l *Loop) Run(ctx context.Context) error {
 		select {
 		case c := <-grants:
 			l.decide(c)
+			l.decideQueued(grantsAtOnce)
 		case c := <-background:
 			l.share++
 			l.decide(c)
 		case r := <-results:
 			l.inFlight = false
-			l.order.Settle(r.group, r.err)
+			// Waking a large group's callers takes as long as deciding for them did.
+			go l.order.Finish(r.group, r.err)()
 		case <-resting:
 			resting = nil
 		case <-ctx.Done():
@@ -127,9 +136,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			l.share = 0 // decisions that failed are in no group, so no cut would free their share
 		} else if !l.inFlight && (resting == nil || l.full()) {
-			for n := len(l.grants); n > 0 && !l.full(); n-- {
-				l.decide(<-l.grants)
-			}
+			l.decideQueued(maxQueued)
 			if decisions, _ = l.order.Open(); decisions > 1 {
 				resting = time.After(gap(decisions))
 			}
@@ -138,6 +145,13 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 	}
 	return l.order.Err()
+}
+
+// decideQueued decides some of the grants that wait, without the cost of a select for each.
+func (l *Loop) decideQueued(most int) {
+	for n := min(len(l.grants), most); n > 0 && !l.full(); n-- {
+		l.decide(<-l.grants)
+	}
 }
 
 func (l *Loop) full() bool {

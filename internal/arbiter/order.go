@@ -117,7 +117,10 @@ func (g *Group) Wait() error { return g.wait() }
 
 // Settle answers a group's decisions, given what Wait returned. Groups must
 // be settled in the order of their cuts.
-func (o *Order) Settle(g *Group, err error) {
+func (o *Order) Settle(g *Group, err error) { o.Finish(g, err)() }
+
+// Finish is Settle, but leaves the answering to a function that any goroutine may call.
+func (o *Order) Finish(g *Group, err error) (answer func()) {
 	if err != nil {
 		o.Abandon(fmt.Errorf("%w after a commit failed: %v", ErrEnded, err))
 	}
@@ -125,7 +128,8 @@ func (o *Order) Settle(g *Group, err error) {
 		o.rows.forget(g.keys, g.seq)
 		o.backlog.add(-len(g.answers), o.uptime())
 	}
-	g.answer(o.failed)
+	outcome := o.failed
+	return func() { g.answer(outcome) }
 }
 
 // Abandon ends the epoch, and fails the decisions that were never cut.

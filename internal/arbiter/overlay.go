@@ -24,13 +24,16 @@ type undo struct {
 // that a decision can follow from the last without waiting for its commit.
 type overlay struct {
 	committed engine.Reader
-	writes    btree.Map[string, write]
-	seq       uint64
-	undos     []undo // of the decision under way
+	writes    map[string]write
+	// sorted has the keys of writes, in the tables that were scanned since the last
+	// cut. Most writes go to tables that are seldom scanned, and need no order.
+	sorted map[byte]*btree.Set[string]
+	seq    uint64
+	undos  []undo // of the decision under way
 }
 
 func (o *overlay) Get(key []byte) ([]byte, bool, error) {
-	if w, found := o.writes.Get(string(key)); found {
+	if w, found := o.writes[string(key)]; found {
 		return w.value, !w.deleted, nil
 	}
 	return o.committed.Get(key)
@@ -40,11 +43,11 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 	if string(from) >= string(to) {
 		return nil
 	}
-	it := o.writes.Iter()
+	it := o.keysIn(from, to).Iter()
 	valid, going := it.Seek(string(from)), true
 	// next visits the write under the iterator, and moves on.
 	next := func() {
-		if w := it.Value(); !w.deleted {
+		if w := o.writes[it.Key()]; !w.deleted {
 			going = visit([]byte(it.Key()), w.value)
 		}
 		valid = it.Next()
@@ -68,12 +71,47 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 	return err
 }
 
+// keysIn returns keys of writes, among them all in [from, to).
+func (o *overlay) keysIn(from, to []byte) *btree.Set[string] {
+	oneTable := len(from) > 0 && (to[0] == from[0] || len(to) == 1 && to[0] == from[0]+1)
+	if oneTable && o.sorted[from[0]] != nil {
+		return o.sorted[from[0]]
+	}
+	keys := new(btree.Set[string])
+	for key := range o.writes {
+		if !oneTable || key[0] == from[0] {
+			keys.Insert(key)
+		}
+	}
+	if oneTable {
+		if o.sorted == nil {
+			o.sorted = map[byte]*btree.Set[string]{}
+		}
+		o.sorted[from[0]] = keys
+	}
+	return keys
+}
+
 func (o *overlay) Put(key, value []byte) { o.set(string(key), write{value: value, seq: o.seq}) }
 func (o *overlay) Delete(key []byte)     { o.set(string(key), write{deleted: true, seq: o.seq}) }
 
 func (o *overlay) set(key string, w write) {
-	before, had := o.writes.Set(key, w)
+	if o.writes == nil {
+		o.writes = map[string]write{}
+	}
+	before, had := o.writes[key]
+	o.writes[key] = w
 	o.undos = append(o.undos, undo{key, before, had})
+	if keys := o.sorted[key[0]]; keys != nil && !had {
+		keys.Insert(key)
+	}
+}
+
+func (o *overlay) drop(key string) {
+	delete(o.writes, key)
+	if keys := o.sorted[key[0]]; keys != nil {
+		keys.Delete(key)
+	}
 }
 
 // keep ends a decision, and appends to keys those that are new to its group.
@@ -91,9 +129,9 @@ func (o *overlay) keep(keys []string) []string {
 func (o *overlay) rollBack() {
 	for i := len(o.undos) - 1; i >= 0; i-- {
 		if u := o.undos[i]; u.had {
-			o.writes.Set(u.key, u.before)
+			o.writes[u.key] = u.before
 		} else {
-			o.writes.Delete(u.key)
+			o.drop(u.key)
 		}
 	}
 	o.undos = o.undos[:0]
@@ -103,21 +141,22 @@ func (o *overlay) rollBack() {
 // opens the next group.
 func (o *overlay) cut(keys []string, batch *engine.Batch) {
 	for _, key := range keys {
-		if w, _ := o.writes.Get(key); w.deleted {
+		if w := o.writes[key]; w.deleted {
 			batch.Add(engine.Delete, []byte(key), nil)
 		} else {
 			batch.Add(engine.Put, []byte(key), w.value)
 		}
 	}
 	o.seq++
+	clear(o.sorted)
 }
 
 // forget drops the writes of a committed group, unless a later one has
 // written the same key.
 func (o *overlay) forget(keys []string, seq uint64) {
 	for _, key := range keys {
-		if w, _ := o.writes.Delete(key); w.seq != seq {
-			o.writes.Set(key, w)
+		if o.writes[key].seq == seq {
+			o.drop(key)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func TestOverlayIsAMap(t *testing.T) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), memory.New()
 		epoch, _ := rows.Begin(t.Context())
 		o, want := &overlay{committed: rows}, map[string]string{}
-		key := func() string { return fmt.Sprint("k", random.IntN(10)) }
+		key := func() string { return fmt.Sprint(string(rune('k'+random.IntN(1+int(seed%3)))), random.IntN(10)) }
 		var open []string
 		var cuts [][]string
 		var batches []*engine.Batch

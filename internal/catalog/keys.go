@@ -68,7 +68,7 @@ const (
 )
 
 // Reread has the tables whose rows are often read twice.
-var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo}
+var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo, tableName}
 
 // ReadAhead has the tables whose rows are read just before a decision and in it,
 // and are seldom read soon after they are written.

@@ -160,22 +160,36 @@ func (tx *Tx) AdvanceHorizon() {
 	s.Horizon = max(s.Horizon, min(allowed, env.Now-env.Window))
 }
 
+type oldToken struct {
+	token ids.Token
+	record
+}
+
+// oldTokens reads the next records below the horizon.
+func (v *View) oldTokens(state *State, limit int) (old []oldToken) {
+	from := tokenKey(state.expiredTo).tag(0)
+	to := in(tableToken).serial(uint64(state.Horizon) << 16)
+	v.scan(from, to, limit, func(k key, data []byte) {
+		e := oldToken{token: k.tokenAt(1)}
+		v.decode(k, data, &e.record)
+		old = append(old, e)
+	})
+	return old
+}
+
+// PrepareExpiry is PreparePin for ExpireTokens.
+func (c Committed) PrepareExpiry(limit int) {
+	state := c.State()
+	for _, e := range c.oldTokens(&state, limit) {
+		c.lives(e.record)
+	}
+}
+
 // ExpireTokens drops up to limit records below the horizon, and reports
 // whether there may be more. It passes each record once. One whose hold or
 // snapshot still lives is left for retire, and a forward for SettleForward.
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
-	type entry struct {
-		token ids.Token
-		record
-	}
-	var old []entry
-	from := tokenKey(tx.State.expiredTo).tag(0)
-	to := in(tableToken).serial(uint64(tx.State.Horizon) << 16)
-	tx.scan(from, to, limit, func(k key, data []byte) {
-		e := entry{token: k.tokenAt(1)}
-		tx.decode(k, data, &e.record)
-		old = append(old, e)
-	})
+	old := tx.oldTokens(tx.State, limit)
 	for _, e := range old {
 		tx.State.expiredTo = e.token
 		if e.outcome == forwarded {

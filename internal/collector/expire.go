@@ -18,8 +18,11 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 
 // expire drops the token records and tombstones that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
+	// It takes a page of tokens for each commit, or it could not keep up with a hot shard.
+	c.Arbiter.Committed().PrepareExpiry(c.Sizes.Page)
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
-		tokens, tombstones := tx.ExpireTokens(c.Sizes.Batch), tx.Forget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
+		tokens := tx.ExpireTokens(c.Sizes.Page)
+		tombstones := tx.Forget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 		return tokens || tombstones
 	})
 	return restUnless(more, slowRest/4), err
