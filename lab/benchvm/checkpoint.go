@@ -1,8 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -14,13 +14,23 @@ import (
 )
 
 // pause measures for how long a checkpoint stops the VM, with the agent and with stop and push.
-func (b *bench) pause(ctx context.Context) error {
+func (b *bench) pause(ctx context.Context) (err error) {
 	floor, err := b.newFloor(ctx, b.snapshot)
 	if err != nil {
 		return err
 	}
 	defer floor.remove()
-	p := &pusher{bed: b.Testbed, program: cmp.Or(b.pushBinary, b.Binary), dir: floor.dir}
+	// Another program may have another format, so push gets its own cluster.
+	options := b.Options
+	if b.pushBinary != "" {
+		options.Binary = b.pushBinary
+	}
+	pushBed, err := testbed.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pushBed.Close()) }()
+	p := &pusher{bed: pushBed, dir: floor.dir}
 	err = p.start(ctx)
 	if err != nil {
 		return err
@@ -75,11 +85,10 @@ func (b *bench) pauseByAgent(ctx context.Context, name string, seed, mib int) (p
 
 // A pusher checkpoints a VM without an agent. Its memory is a shared mapping of a plain file.
 type pusher struct {
-	bed     *testbed.Testbed
-	program string
-	dir     string
-	vm      *guest.VM
-	parent  string
+	bed    *testbed.Testbed
+	dir    string
+	vm     *guest.VM
+	parent string
 }
 
 func (p *pusher) start(ctx context.Context) (err error) {
@@ -124,7 +133,7 @@ func (p *pusher) stopAndPush(ctx context.Context) (time.Duration, error) {
 	if p.parent != "" {
 		args = append(args, "--parent", p.parent)
 	}
-	p.parent, err = p.bed.TidemarkFrom(ctx, p.program, args...)
+	p.parent, err = p.bed.Tidemark(ctx, args...)
 	if err != nil {
 		return 0, err
 	}

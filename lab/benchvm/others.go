@@ -133,7 +133,7 @@ func (b *bench) restic(ctx context.Context) (tool, error) {
 	}}, run(b.Dir, "init")
 }
 
-// zstd keeps one compressed archive. It uploads parts of that side by side, and downloads it as one stream.
+// zstd keeps one compressed archive. That goes to the store, and comes back, as one stream.
 func (b *bench) zstd(ctx context.Context) (tool, error) {
 	const key = "copy.tar.zst"
 	bucket := b.Cluster.Buckets()[0]
@@ -142,7 +142,7 @@ func (b *bench) zstd(ctx context.Context) (tool, error) {
 		archive := filepath.Join(b.Dir, key)
 		_, err := testbed.Output(b.Command(ctx, append([]string{"tar", "-C", dir, "--sparse", "-I", "zstd -T0", "-cf", archive}, vmFiles...)...))
 		if err == nil {
-			_, err = store.FPutObject(ctx, bucket.Bucket, key, archive, minio.PutObjectOptions{NumThreads: 16, DisableContentSha256: true})
+			_, err = store.FPutObject(ctx, bucket.Bucket, key, archive, minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true})
 		}
 		return errors.Join(err, os.Remove(archive))
 	}, func(dir string) error {

@@ -131,17 +131,12 @@ func Output(cmd *exec.Cmd) (string, error) {
 
 // Tidemark runs a command as a host would that has no agent, and has never run one before.
 func (t *Testbed) Tidemark(ctx context.Context, args ...string) (string, error) {
-	return t.TidemarkFrom(ctx, t.Binary, args...)
-}
-
-// TidemarkFrom is Tidemark with another build of the program.
-func (t *Testbed) TidemarkFrom(ctx context.Context, program string, args ...string) (string, error) {
 	state, err := t.NewDir("cli")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(state)
-	cmd := t.Command(ctx, append([]string{program}, args...)...)
+	cmd := t.Command(ctx, append([]string{t.Binary}, args...)...)
 	cmd.Env = append(cmd.Env, "TIDEMARK_STATE="+state)
 	return Output(cmd)
 }
