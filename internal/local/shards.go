@@ -23,7 +23,7 @@ func (c *Cluster) AwaitShards(ctx context.Context, node *Process) error {
 	for shard := range uint32(c.plan.Shards) {
 		for {
 			status, err := admin.GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
-			if err == nil && status.Ownership.State != api.OwnershipState_OWNERSHIP_STATE_UNCHECKED {
+			if err == nil && status.GetOwnership().GetState() != api.OwnershipState_OWNERSHIP_STATE_UNCHECKED {
 				break
 			}
 			if !node.Running() || !clock.Sleep(ctx, 25*time.Millisecond) {
