@@ -70,7 +70,8 @@ func (e *experiment) newHost(ctx context.Context, distant bool) (*host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.cache, err = cache.Open(filepath.Join(dir, "cache"), cache.Options{DiskBytes: 2 << 30, NoHedging: true})
+	// Without guesses, the counts show what the layout of the chain costs.
+	h.cache, err = cache.Open(filepath.Join(dir, "cache"), cache.Options{DiskBytes: 2 << 30, NoHedging: true, ReadAhead: -1})
 	if err != nil {
 		return nil, err
 	}
