@@ -26,6 +26,7 @@ type chain struct {
 	hold      atomic.Pointer[client.Hold]
 	holding   turn // for changing hold, and for draftLost
 	draftLost bool
+	unheld    atomic.Pointer[error] // why the chain has no hold, or nil
 
 	opened  atomic.Pointer[cache.Chain]
 	opening turn
@@ -133,9 +134,22 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	}
 	hold, err := host.PinLayer(ctx, c.head())
 	if err != nil && !api.ReasonOf(err).Retryable() {
-		return nil, explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
+		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
+		c.unheld.Store(&err)
+	}
+	if err == nil {
+		c.unheld.Store(nil)
+		c.holds.log.Warn("a hold had ended while it was in use, and has been replaced", "layer", c.head())
 	}
 	return hold, err
+}
+
+// problem returns the reason if the chain is known to have lost its hold for good.
+func (c *chain) problem() error {
+	if err := c.unheld.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // Chain is that of layer.Source.

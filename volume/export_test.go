@@ -1,5 +1,13 @@
 package volume
 
+import "time"
+
+// WithCheckEvery sets how often holds are checked.
+func WithCheckEvery(o Options, period time.Duration) Options {
+	o.checkEvery = period
+	return o
+}
+
 // WithFault has a function called before each change to the disk, which it can prevent.
 func WithFault(o Options, fault func(step string) error) Options {
 	o.fault = fault

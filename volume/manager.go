@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -68,7 +69,9 @@ type Options struct {
 	BootID string
 	Log    *slog.Logger
 
-	fault overlay.Fault // set by tests
+	// Tests set these.
+	fault      overlay.Fault
+	checkEvery time.Duration
 }
 
 // A Manager has the volumes of one host. It is safe for concurrent use.
@@ -95,6 +98,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	if o.BootID == "" {
 		return nil, errors.New("the system has no boot ID, without which a reboot would go unnoticed")
 	}
+	o.checkEvery = cmp.Or(o.checkEvery, defaultCheckEvery)
 	if o.fault == nil {
 		o.fault = func(string) error { return nil }
 	}
@@ -119,6 +123,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	if err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
+	m.tasks.start(m.watchHolds)
 	return m, nil
 }
 

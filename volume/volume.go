@@ -141,6 +141,10 @@ func (v *Volume) Status() Status {
 		return status
 	}
 	defer view.Release()
+	if v.image != nil {
+		status.Err = cmp.Or(v.image.chain.problem(), status.Err)
+	}
+	status.Err = cmp.Or(base.problem(), status.Err)
 	status.DirtyBytes = view.WrittenBytes()
 	status.Head = base.head()
 	status.Depth = base.depth()

@@ -432,7 +432,7 @@ func aFenceIsAClearError(t *testing.T, h *host) {
 	_, opening := h.Open(h.ctx(), "fork", snapshot.Id, volume.OpenOptions{})
 	h.restartCold()
 	_, reading := h.Volume("sandbox").File("disk").ReadAt(h.ctx(), make([]byte, 1), 0)
-	for _, err := range []error{publishing, opening, reading} {
+	for _, err := range []error{publishing, opening, reading, h.Volume("sandbox").Status().Err} {
 		if !errors.Is(err, volume.ErrFenced) {
 			t.Errorf("a fenced host was told: %v", err)
 		}
@@ -446,14 +446,23 @@ func aHoldThatWasTakenAwayIsReplaced(t *testing.T, h *host) {
 	v := create(t, h, "sandbox", map[string]int64{"disk": 0})
 	write(t, v, "disk", want["disk"], 0)
 	snapshot := publish(t, h, v)
-	h.kill()
-	for hold, err := range h.repository.sdk.Host(h.holder).Holds(t.Context()) {
-		must(t, err)
-		_, err = h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
-		must(t, err)
+	takeAway := func() {
+		for hold, err := range h.repository.sdk.Host(h.holder).Holds(t.Context()) {
+			must(t, err)
+			_, err = h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
+			must(t, err)
+		}
 	}
+	// All its bytes are cached, so no read would notice, after a restart or without one.
+	h.kill()
+	takeAway()
 	h.start()
-	// All its bytes are cached, so no read would ever notice.
+	h.awaitHolds(snapshot.Head)
+	h.options = volume.WithCheckEvery(h.options, 20*time.Millisecond)
+	h.restart()
+	publish(t, h, create(t, h, "another", nil)) // this gives the holds time to be recovered
+	must(t, h.Volume("another").Close(h.ctx()))
+	takeAway()
 	h.awaitHolds(snapshot.Head)
 	must(t, h.repository.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
 	h.restartCold()
