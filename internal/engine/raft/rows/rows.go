@@ -114,9 +114,6 @@ func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 			BackgroundError: r.backgroundError,
 		},
 	}
-	if writeback.Plain {
-		opts.MemTableSize = uint64(unevenly(r.opts.Buffer))
-	}
 	tune(opts)
 	opts.EnsureDefaults()
 	return opts

@@ -8,7 +8,6 @@ package writeback
 import (
 	"bytes"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
@@ -18,10 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 )
-
-// Plain turns the buffers off, and sends every write to Pebble's memtable. It is
-// for measuring what they gain.
-var Plain = os.Getenv("TIDEMARK_PLAIN_PEBBLE") != ""
 
 // A DB is a Pebble database with its buffers. What is on disk is always the
 // outcome of some prefix of its writes. No key may be empty.
@@ -48,7 +43,6 @@ type DB struct {
 func New(disk *pebble.DB, limit int, pacer *Pacer, f *fuse.Fuse) (*DB, error) {
 	db := &DB{disk: disk, limit: limit, pacer: pacer, fuse: f, spilled: make(chan struct{}), active: newBuffer(), frozen: newBuffer()}
 	close(db.spilled)
-	pacer.hurry.Store(Plain)
 	iter, err := disk.NewIter(nil)
 	if err != nil {
 		return nil, err
@@ -60,32 +54,10 @@ func New(disk *pebble.DB, limit int, pacer *Pacer, f *fuse.Fuse) (*DB, error) {
 }
 
 // beyond reports whether a key can only be in the active buffer.
-func (db *DB) beyond(key []byte) bool {
-	return !Plain && bytes.Compare(key, db.highest[key[0]]) > 0
-}
-
-func (db *DB) writePlain(batches []*engine.Batch) error {
-	all := db.disk.NewBatch()
-	defer all.Close()
-	for _, batch := range batches {
-		err := batch.Each(func(op engine.Op, key, value []byte) error {
-			if op == engine.Delete {
-				return all.Delete(key, nil)
-			}
-			return all.Set(key, value, nil)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return all.Commit(pebble.NoSync)
-}
+func (db *DB) beyond(key []byte) bool { return bytes.Compare(key, db.highest[key[0]]) > 0 }
 
 // Write applies batches as one. It waits only if both buffers are full.
 func (db *DB) Write(batches ...*engine.Batch) error {
-	if Plain {
-		return db.writePlain(batches)
-	}
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	if db.active.size() >= db.limit {
@@ -115,9 +87,6 @@ func (db *DB) Write(batches ...*engine.Batch) error {
 // Flush makes every write so far durable. It does not hold up later ones,
 // unless they fill a buffer.
 func (db *DB) Flush() error {
-	if Plain {
-		return db.disk.Flush()
-	}
 	earlier := db.lastSpill()
 	err := db.wait(earlier)
 	db.writing.Lock()
