@@ -42,6 +42,20 @@ compactions fall behind. Twelve 4-core machines, 33,000 a second, just before 71
 
 The short runs say no and the long ones yes. I kept it, on the longer runs and on the trace; it is not proven.
 
+## Against plain Pebble, again
+
+71719af has a switch, `TIDEMARK_PLAIN_PEBBLE=1`, that sends every write to a memtable of the buffer's size. Six nodes with 18 shards and 5 million layers
+ran on one quiet machine, at 8,000 references a second from 2,000 clients, for 7 s each.
+
+| The nodes' cores; pin p99 in ms | With the buffer | Plain Pebble |
+|---|--:|--:|
+| First round | 13.3; 32 | 14.3; 39 |
+| Second round | 14.7; 26 | not finished in the time allowed |
+| Third round | 14.4; 41 | 15.1; 31 |
+
+Plain Pebble took 5 and 7% more CPU, and the p99s do not differ. The buffer stays, and the switch was removed. That is a small gain for so much code of our own, and it rests on two
+pairs of runs. They were too short for much compaction, which is what the buffer should spare most.
+
 ## What a review found
 
 - **A checkpoint could hold up every write.** `Flush` waited for one spill, took the writers' lock, and then waited for

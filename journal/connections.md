@@ -1,0 +1,43 @@
+# A few connections for each host
+
+## The problem
+
+Every client connected to every leader. On sixty machines, 16,000 clients made 960,000 connections, and a node had 18,700
+files open. A client also cost something while it was idle: a ticker every 50 ms, another for each connection, a goroutine
+for each connection's writes, 64 KiB for its reads, and generated clients of three services for every node that it had heard of.
+
+## Options
+
+| Option | |
+|---|---|
+| One connection, and the node relays everything | Nearly every call pays a hop, even in a cluster of three, and one slow node slows all of a host's calls. Not built. |
+| Connect on demand and close idle connections | A host that makes ten calls a second reaches all sixty nodes within seconds, so nothing is ever idle. The hottest leader would have the whole fleet in any case. Not built. |
+| A crowded node refuses connections | The refused hosts come back, and each try costs a handshake. Not built. |
+| **Each host prefers ten nodes, drawn at random** | `client/route/nodes.go`. |
+
+A host calls a leader directly if it is one of its ten, or if it has had fifty calls for that node within a second. One of the ten
+relays the rest. So nothing is relayed in a cluster of up to ten nodes, and 20,000 hosts put about 3,300 connections on each
+of sixty. That figure is arithmetic, which a test checks on the router alone; it was not measured on sixty machines. There, five calls
+in six take a hop, and what that costs was not measured either. The leader gains from it, since relayed calls arrive in batches.
+
+A host keeps its relay until a call through it takes over 30 ms, and then takes the next. So a slow machine costs each host about one slow call.
+
+`GetTopology` and `GetName` moved onto the trunk, and plain connections close after 3 idle seconds. Otherwise each trunk had
+an idle twin. Timers now run only while calls wait, and probes get rarer as trouble goes on.
+
+## A collapse that shared connections had hidden
+
+The first run with 2,000 clients on one hot snapshot, at 20,000 pins a second on a busy machine, overloaded the shard. The nodes then
+fell silent for seconds at a time, and **the run took four minutes to end after its load had stopped**. A trunk that gets no answer to
+its pings is given up, and until it was replaced each of its calls went by plain HTTP/1.1, on a connection of its own. A node's
+memory rose to its limit. I infer that this kept it from answering the next pings; I took no profile of that phase.
+
+Now a client whose trunk has ended makes one plain call at a time, and the others wait for the new trunk. A call that is refused as
+`overloaded` also backs off faster. There is still no bound on what a whole fleet offers.
+
+## Waiting for a leader
+
+A call that found no leader, or a shard in its cold start, tried again every 20 ms. With thousands of them that took a quarter of a node's
+CPU after a crash. A signal from each possible cause would have touched both engines and the ownership code, and a missed one would be a stall. Instead the
+calls of one shard queue up (`server/wait.go`). One at a time looks, every 3 ms, and the first that is answered wakes the rest, as does a
+local arbiter that starts. So the cost of waiting no longer grows with the number of calls, and a change is seen sooner than before.
