@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/health"
@@ -152,7 +153,8 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
-		Mount: a.Mount, Group: a.Group, Disk: a.State, Handles: handles, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
+		Mount: a.Mount, Group: a.Group, Disk: a.State, Uncached: vmm.StateFile,
+		Handles: handles, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)

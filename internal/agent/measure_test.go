@@ -45,7 +45,7 @@ func (w *world) fioRate(path, job string) float64 {
 
 func spread(values []float64) string {
 	slices.Sort(values)
-	return fmt.Sprintf("%.0f (%.0f to %.0f)", values[len(values)/2], values[0], values[len(values)-1])
+	return fmt.Sprintf("%.1f (%.1f to %.1f)", values[len(values)/2], values[0], values[len(values)-1])
 }
 
 // TestMeasureDiskThroughput compares a volume's disk with a local file in the page cache.
@@ -59,34 +59,32 @@ func TestMeasureDiskThroughput(t *testing.T) {
 	local := filepath.Join(filepath.Dir(h.State), "local")
 	w.check(os.WriteFile(local, data, 0o600))
 	w.check(os.WriteFile(h.Path("written", "disk"), data, 0o600))
-	w.wantFile(h.Path("fetched", "disk"), data)
-	w.wantFile(h.Path("fetched", "disk"), data)
-	for _, job := range []string{
-		"--rw=read --bs=1m", "--rw=read --bs=128k", "--rw=randread --bs=4k", "--rw=randread --bs=4k --numjobs=4",
-		"--rw=write --bs=1m", "--rw=randwrite --bs=4k",
-		// These are reads that the kernel has not seen before, and that the agent must answer.
-		"--rw=read --bs=1m first", "--rw=read --bs=128k first", "--rw=randread --bs=4k first",
-	} {
-		volumes := []string{"written"}
+	for _, job := range []string{"--rw=read --bs=1m", "--rw=read --bs=128k", "--rw=randread --bs=4k", "--rw=write --bs=1m", "--rw=randwrite --bs=4k"} {
+		ways := []way{{"again", "written", ""}, {"O_DIRECT", "written", "--direct=1"}}
 		if strings.Contains(job, "read") {
-			volumes = append(volumes, "fetched")
+			ways = []way{{"again", "fetched", ""}, {"first time", "fetched", "--invalidate=1"}, {"O_DIRECT", "fetched", "--direct=1"}}
 		}
 		var floors []float64
-		shares := map[string][]float64{}
+		shares := map[way][]float64{}
 		for range *rounds {
-			floor := w.fioRate(local, strings.TrimSuffix(job, "first"))
+			floor := w.fioRate(local, job)
 			floors = append(floors, floor)
-			for _, name := range volumes {
-				shares[name] = append(shares[name], 100*w.fioRate(h.Path(name, "disk"), strings.Replace(job, "first", "--invalidate=1", 1))/floor)
+			w.wantFile(h.Path("fetched", "disk"), data)
+			for _, way := range ways {
+				shares[way] = append(shares[way], 100*w.fioRate(h.Path(way.volume, "disk"), job+" "+way.flags)/floor)
 			}
 		}
-		line := fmt.Sprintf("%-34s local %s MiB/s", job, spread(floors))
-		for _, name := range volumes {
-			line += fmt.Sprintf("; %s %s%%", name, spread(shares[name]))
+		line := fmt.Sprintf("%-24s local %s MiB/s", job, spread(floors))
+		for _, way := range ways {
+			line += fmt.Sprintf("; %s %s%%", way.name, spread(shares[way]))
 		}
 		t.Log(line)
 	}
 }
+
+// A way is how a job reaches a volume. "First time" means that the agent has the
+// bytes and the kernel's page cache does not.
+type way struct{ name, volume, flags string }
 
 // TestMeasureMemory checkpoints 20 different volumes at once, while they are read and written.
 func TestMeasureMemory(t *testing.T) {

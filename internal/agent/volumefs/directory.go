@@ -186,12 +186,12 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 	if err != nil && !errors.Is(err, iofs.ErrExist) {
 		return fs.statusOf(d, name, err)
 	}
-	node := fs.child(in.NodeId, name)
-	if node == nil {
+	f, exists := fs.child(in.NodeId, name).(*file)
+	if !exists {
 		return stale
 	}
-	fs.describeEntry(node, &out.EntryOut)
-	out.OpenFlags = fileOpenFlags
+	fs.describeEntry(f, &out.EntryOut)
+	out.OpenFlags = fs.openFlags(f, in.Flags)
 	return fuse.OK
 }
 

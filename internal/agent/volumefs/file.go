@@ -12,9 +12,16 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// Writable files bypass the kernel's page cache. A guest has a cache of its own,
-// and the mount's read-ahead of one page would make a disk crawl.
-const fileOpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_NOFLUSH
+// openFlags lets the kernel keep a file's pages, as it would a local file's, unless the
+// caller asks for O_DIRECT. Each write still reaches the volume before it returns, so
+// a checkpoint has it. Files that change in other ways than through the kernel are
+// never cached. journal/disks-through-fuse.md has the measurements.
+func (fs *FS) openFlags(f *file, requested uint32) uint32 {
+	if f.isDiff || f.name == fs.o.Uncached || requested&unix.O_DIRECT != 0 {
+		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	}
+	return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+}
 
 // stale is the answer about a file that was removed, or whose volume was closed.
 const stale = fuse.Status(unix.ESTALE)
@@ -23,7 +30,7 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
 		fs.o.Observer.Opened(node.directory.volume, processOf(in.Pid))
-		out.OpenFlags = fileOpenFlags
+		out.OpenFlags = fs.openFlags(node, in.Flags)
 		return fuse.OK
 	case *image:
 		return fs.openImage(node, in, out)

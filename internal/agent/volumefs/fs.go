@@ -33,7 +33,9 @@ type Options struct {
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
 	// Disk is a directory on the disk that takes the writes, for `df`.
-	Disk     string
+	Disk string
+	// Uncached names a file that checkpoints replace without going through the mount.
+	Uncached string
 	Handles  *Handles
 	Pusher   *fusedev.Pusher
 	Observer Observer
