@@ -102,6 +102,13 @@ ceph: ## Run the store's conformance suite and the main job on Debian's Ceph, wi
 large-layer: ## Push, restore and squash 6 GiB in under 512 MiB of memory (needs 20 GiB in TMPDIR)
 	go test -tags large -count=1 -timeout 30m -v -run SixGiB ./test
 
+.PHONY: bench-agent torture-agent
+bench-agent: system-packages ## Measure a volume's disk beside a local file, and the agent's memory with 20 volumes (needs root, and 10 GiB in TMPDIR)
+	go test -tags large -count=1 -parallel 1 -timeout 30m -v -run Measure ./internal/agent
+
+torture-agent: ## Compare volumes with byte arrays for ten minutes, while agents and nodes are killed; SEED=n varies it (needs root)
+	go test -count=1 -timeout 30m -v -run RandomWork ./internal/agent -duration 10m -seed $(or $(SEED),1)
+
 throughput: ## Measure push and restore beside plain S3 copies (needs 8 GiB in TMPDIR)
 	go test -tags large -count=1 -timeout 30m -v -run Throughput ./test
 
@@ -183,7 +190,7 @@ release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
 	deploy/notices.sh > dist/NOTICES
 	for kind in deb rpm; do VERSION=$(VERSION) GOARCH=$(GOARCH) .tools/nfpm package -f deploy/nfpm.yaml -p $$kind -t dist || exit; done
-	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service alerts.yml
+	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml
 	cd dist && sha256sum *.deb *.rpm *.tar.gz > SHA256SUMS
 
 .tools/stamps/%:

@@ -9,6 +9,8 @@ contents:
   - {src: dist/tidemark, dst: /usr/bin/tidemark}
   - {src: deploy/tidemark.service, dst: /usr/lib/systemd/system/tidemark.service}
   - {src: deploy/node.toml, dst: /etc/tidemark/node.toml, type: config|noreplace, file_info: {mode: 0600}}
+  - {src: deploy/tidemark-agent.service, dst: /usr/lib/systemd/system/tidemark-agent.service}
+  - {src: deploy/agent.env, dst: /etc/tidemark/agent.env, type: config|noreplace}
   - {src: deploy/alerts.yml, dst: /usr/share/tidemark/alerts.yml}
   - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/tidemark}
   - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/tidemark.fish}

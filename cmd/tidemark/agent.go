@@ -16,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent"
@@ -119,13 +120,7 @@ func (f *agentFlags) resolvePaths() error {
 		if err != nil {
 			return err
 		}
-		// The table of mounts has real paths. The last element stays, because looking
-		// at a mount that has no server would block.
-		parent, err := filepath.EvalSymlinks(filepath.Dir(absolute))
-		if err == nil {
-			absolute = filepath.Join(parent, filepath.Base(absolute))
-		}
-		*path = absolute
+		*path = realPath(absolute)
 	}
 	for _, path := range []string{f.State, f.Cache} {
 		if strings.HasPrefix(path+"/", f.Mount+"/") {
@@ -136,6 +131,25 @@ func (f *agentFlags) resolvePaths() error {
 		return fmt.Errorf("%s is too long a path to have a socket in it", f.State)
 	}
 	return nil
+}
+
+// realPath resolves symbolic links, because the table of mounts has none. Unlike
+// filepath.EvalSymlinks it asks for no attributes, which on a mount that has no
+// server would block, and it takes a path whose end does not exist yet.
+func realPath(path string) string {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return filepath.Join(realPath(filepath.Dir(path)), filepath.Base(path))
+	}
+	if err != nil {
+		return path
+	}
+	defer unix.Close(fd)
+	resolved, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
+	if err != nil {
+		return path
+	}
+	return resolved
 }
 
 func (f *agentFlags) resolveGroup() error {

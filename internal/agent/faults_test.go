@@ -60,6 +60,9 @@ func TestAFullStateDiskRefusesWritesAndLosesNone(t *testing.T) {
 	defer disk.Close()
 	_, err = disk.WriteAt(noise(mib), 2*mib)
 	w.wantError("a write to a full disk", err, syscall.ENOSPC)
+	_, err = disk.WriteAt(noise(100), 3*mib+5)
+	w.wantError("a write of part of a page", err, syscall.ENOSPC)
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
 	h.awaitProblem("agent_disk_low")
 	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
 	if err == nil {
@@ -91,6 +94,7 @@ func TestACorruptCacheIsFetchedAgain(t *testing.T) {
 	w.refusing.Store(true)
 	h.KillServer() // which forgets what it had in memory
 	w.check(vm.evict())
+	w.dropCachedPages(h.Path("vm", "disk"))
 	memory, disk := h.beginReads("vm")
 	disk.wantWaiting()
 	w.refusing.Store(false)

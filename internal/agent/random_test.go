@@ -161,8 +161,9 @@ func (s *sandbox) span(size int) (offset, length int) {
 	return offset, min(length, size-offset)
 }
 
+// with goes through the kernel's page cache half the time. The two ways must agree.
 func (s *sandbox) with(name string, use func(*os.File) error) error {
-	file, err := os.OpenFile(s.h.Path(s.name, name), os.O_RDWR, 0)
+	file, err := os.OpenFile(s.h.Path(s.name, name), os.O_RDWR|s.random.IntN(2)*unix.O_DIRECT, 0)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/version"
 )
 
@@ -68,6 +69,13 @@ func (a *agent) problems() []*api.Problem {
 			Advice: "Checkpoint or close volumes, lower --cache-size, or make the disk larger.",
 		})
 	}
+	if setting := fusedev.ForcedTimeout(); setting != "" {
+		problems = append(problems, &api.Problem{
+			Kind:   "agent_fuse_timeout",
+			What:   setting + " is set, so the kernel will end the whole mount, and every VM on it, if a read waits that long for the store",
+			Advice: "Set it to 0, and then mount again: a mount keeps the timeout that it began with.",
+		})
+	}
 	if !a.isReady() {
 		return problems
 	}
@@ -97,18 +105,7 @@ func (a *agent) lacks() []string {
 		lacks = append(lacks, "This kernel cannot resend FUSE requests, which needs Linux 6.9. Upgrades are safe, "+
 			"but if the server is killed, the reads and writes that it had begun fail, and their VMs may crash.")
 	}
-	if !kernelIsAtLeast(6, 6) {
-		lacks = append(lacks, "This kernel cannot map a volume's writable files with MAP_SHARED, which needs Linux 6.6. VMMs do not need that.")
-	}
 	return lacks
-}
-
-func kernelIsAtLeast(major, minor int) bool {
-	var system unix.Utsname
-	_ = unix.Uname(&system) // it cannot fail with a valid pointer
-	var haveMajor, haveMinor int
-	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &haveMajor, &haveMinor)
-	return haveMajor > major || haveMajor == major && haveMinor >= minor
 }
 
 var (

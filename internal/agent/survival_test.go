@@ -3,6 +3,7 @@ package agent_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -181,7 +182,11 @@ func TestWithoutResend(t *testing.T) {
 	h.openUnread("vm", w.push(content))
 
 	// A kill fails the read that the server had begun, and does not leave it hanging.
-	doomed := w.begin("a read during a kill", func() ([]byte, error) { return os.ReadFile(h.Path("vm", "disk")) })
+	// The kernel would try a read through its page cache a second time.
+	direct, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDONLY|unix.O_DIRECT, 0)
+	w.check(err)
+	defer direct.Close()
+	doomed := w.begin("a read during a kill", func() ([]byte, error) { return io.ReadAll(direct) })
 	doomed.wantWaiting()
 	h.KillServer()
 	w.wantError("a read during a kill", doomed.await(), syscall.ECONNABORTED)

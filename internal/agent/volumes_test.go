@@ -179,9 +179,7 @@ func TestOrdinaryTools(t *testing.T) {
 		want[entry.Name()], err = os.ReadFile(filepath.Join(local, entry.Name()))
 		w.check(err)
 	}
-	if len(h.Status().Lacks) == 0 {
-		w.writeThroughSharedMapping(h.Path("work", "copy"), want["copy"])
-	}
+	w.writeThroughSharedMapping(h.Path("work", "copy"), want["copy"])
 	w.wantSnapshot(h.checkpoint("work"), want)
 	w.wantError("making a hidden file", os.WriteFile(h.Path("work", ".tidemark.vmm"), nil, 0o600), syscall.EPERM)
 }

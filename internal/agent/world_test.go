@@ -192,6 +192,18 @@ func (w *world) wantFile(path string, want []byte) {
 	got, err := os.ReadFile(path)
 	w.check(err)
 	w.wantBytes(path, got, want)
+	// The kernel's cache must not hide what the agent would answer.
+	w.dropCachedPages(path)
+	got, err = os.ReadFile(path)
+	w.check(err)
+	w.wantBytes(path, got, want)
+}
+
+func (w *world) dropCachedPages(path string) {
+	w.Helper()
+	file, err := os.Open(path)
+	w.check(err)
+	w.check(errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 }
 
 func (w *world) wantBytes(what string, got, want []byte) {

@@ -101,3 +101,15 @@ func Connected(device *os.File) bool {
 	})
 	return err == nil && fds[0].Revents&unix.POLLERR == 0
 }
+
+// ForcedTimeout returns the name of a setting with which the kernel gives every FUSE
+// mount a request timeout, or "" if none is set.
+func ForcedTimeout() string {
+	for _, name := range []string{"default_request_timeout", "max_request_timeout"} {
+		value, err := os.ReadFile("/proc/sys/fs/fuse/" + name)
+		if err == nil && string(value) != "0\n" {
+			return "fs.fuse." + name
+		}
+	}
+	return ""
+}

@@ -109,3 +109,20 @@ func (p *Pusher) store(node uint64, offset int64, data []byte) error {
 	binary.NativeEndian.PutUint32(message[16:], uint32(len(data)))
 	return notify(p.device, fuse.NOTIFY_STORE_CACHE, message[:], data)
 }
+
+// Invalidate drops a range of a file's cached pages, and closes the channel when it has.
+// Like a push, it waits for any page that is locked.
+func (p *Pusher) Invalidate(node uint64, offset, length int64) <-chan struct{} {
+	var message [24]byte // struct fuse_notify_inval_inode_out
+	binary.NativeEndian.PutUint64(message[0:], node)
+	binary.NativeEndian.PutUint64(message[8:], uint64(offset))
+	binary.NativeEndian.PutUint64(message[16:], uint64(length))
+	done := make(chan struct{})
+	go func() {
+		p.jobs <- func() {
+			_ = notify(p.device, fuse.NOTIFY_INVAL_INODE, message[:]) // it fails if the kernel has no such pages
+			close(done)
+		}
+	}()
+	return done
+}

@@ -36,10 +36,14 @@ func Inherit() (Inheritance, bool) {
 	return Inheritance{Device: deviceFD, MountID: id}, true
 }
 
-// BecomeServer waits until no thread of an earlier server can read a request or
-// write to the state directory. The lock that proves it is kept until this process
-// dies, and tells a later supervisor where to find the device.
+// BecomeServer asks any earlier server to stop, and waits until no thread of it can
+// read a request or write to the state directory. The lock that proves this is kept
+// until this process dies, and tells a later supervisor where to find the device.
 func BecomeServer(state string) error {
+	// This must come first: closing any descriptor of the file would drop our own lock.
+	if pid := runningServer(state); pid > 0 {
+		_ = unix.Kill(pid, unix.SIGTERM) // it may have died meanwhile
+	}
 	fd, err := unix.Open(serverLockPath(state), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", serverLockPath(state), err)

@@ -79,8 +79,7 @@ func (s *supervisor) adopt(from string) error {
 
 var errServerEnding = errors.New("the server is ending")
 
-// takeFromServer copies the device from a server that has outlived its supervisor,
-// and asks that server to stop. The next one waits until it has.
+// takeFromServer copies the device from a server that has outlived its supervisor.
 func (s *supervisor) takeFromServer(pid int) error {
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
@@ -99,12 +98,7 @@ func (s *supervisor) takeFromServer(pid int) error {
 		s.device.Close()
 		return errServerEnding
 	}
-	err = s.adopt("the running server")
-	if err != nil {
-		return err
-	}
-	_ = unix.PidfdSendSignal(process, unix.SIGTERM, nil, 0) // it may have died meanwhile
-	return nil
+	return s.adopt("the running server")
 }
 
 func takeOverError(pid int, err error) error {

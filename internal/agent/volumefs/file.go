@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	iofs "io/fs"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -85,7 +86,20 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
 	n, err := f.content.WriteAt(ctx, data, int64(in.Offset))
+	if err != nil {
+		fs.undoInPageCache(f, int64(in.Offset), int64(len(data)))
+	}
 	return uint32(n), fs.fileStatus(f, err)
+}
+
+// undoInPageCache keeps readers from seeing the bytes of a write that has failed, which
+// the kernel has already put into its cache. The wait is bounded, because the write
+// may keep its last page locked until it has an answer. Such a page is never read.
+func (fs *FS) undoInPageCache(f *file, offset, length int64) {
+	select {
+	case <-fs.o.Pusher.Invalidate(f.id, offset, length):
+	case <-time.After(time.Second):
+	}
 }
 
 // SetAttr changes only sizes. It ignores owners, modes and times without an error,
