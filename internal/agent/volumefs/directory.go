@@ -191,7 +191,7 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 		return stale
 	}
 	fs.describeEntry(f, &out.EntryOut)
-	out.OpenFlags = fs.openFlags(f, in.Flags)
+	out.OpenFlags = fs.openFlags(f)
 	return fuse.OK
 }
 

@@ -15,11 +15,11 @@ import (
 
 // openFlags lets the kernel keep a file's pages, as it would a local file's, unless the
 // caller asks for O_DIRECT. Each write still reaches the volume before it returns, so
-// a checkpoint has it. Files that change in other ways than through the kernel are
-// never cached. journal/disks-through-fuse.md has the measurements.
-func (fs *FS) openFlags(f *file, requested uint32) uint32 {
-	if f.isDiff || f.name == fs.o.Uncached || requested&unix.O_DIRECT != 0 {
-		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+// a checkpoint has it. Files that also change in other ways than through the kernel
+// are never cached. journal/disks-through-fuse.md has the measurements.
+func (fs *FS) openFlags(f *file) uint32 {
+	if f.isDiff || f.name == fs.o.Uncached {
+		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
 	}
 	return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 }
@@ -31,7 +31,7 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
 		fs.o.Observer.Opened(node.directory.volume, processOf(in.Pid))
-		out.OpenFlags = fs.openFlags(node, in.Flags)
+		out.OpenFlags = fs.openFlags(node)
 		return fuse.OK
 	case *image:
 		return fs.openImage(node, in, out)
