@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// A VMM's page tables are read at intervals that begin at firstInterval and grow
-	// by a quarter each time. That tells the order of first touch, where order matters most.
-	firstInterval = 15 * time.Millisecond
+	// minInterval is the least time between two scans of a VMM's page tables, which tell the order of first touch.
+	minInterval = 20 * time.Millisecond
 	// After watchFor they are read only at a checkpoint.
 	watchFor = time.Minute
 	// mapWithin is how long after opening a volume's file a process may take to map its memory.
@@ -37,12 +36,12 @@ type learner struct {
 	candidates map[int]bool
 	vmm        int // the first of the candidates that mapped the memory file, or 0
 	touched    workingSet
-	seen       int        // how many pages the last scan found
-	recorded   workingSet // what Record last wrote, or nil
+	isTouched  map[uint32]bool // has the same pages
+	recorded   workingSet      // what Record last wrote, or nil
 }
 
 func newLearner(m *memory) *learner {
-	l := &learner{memory: m, candidates: map[int]bool{}}
+	l := &learner{memory: m, candidates: map[int]bool{}, isTouched: map[uint32]bool{}}
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	return l
 }
@@ -79,18 +78,26 @@ func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	}
 }
 
+// watch reads a process's page tables until it proves to be no VMM, or has shown enough.
 func (l *learner) watch(pid int) {
 	defer l.dropCandidate(pid)
 	began := time.Now()
-	for interval := firstInterval; time.Since(began) < watchFor && clock.Sleep(l.ctx, interval); {
+	for {
+		// Order matters most among the first pages, so the scans are frequent at first.
+		age := time.Since(began)
+		if age > watchFor || !clock.Sleep(l.ctx, max(minInterval, age/4)) {
+			return
+		}
 		pages, err := l.scan(pid)
-		switch {
-		case err == nil && !l.add(pid, pages):
+		if errors.Is(err, fs.ErrNotExist) || err != nil && age > mapWithin {
 			return
-		case err != nil && (errors.Is(err, fs.ErrNotExist) || time.Since(began) > mapWithin):
+		}
+		if err != nil {
+			continue
+		}
+		wantsMore := l.add(pid, pages)
+		if !wantsMore {
 			return
-		case len(pages) > 0 || time.Since(began) > time.Second:
-			interval += interval / 4
 		}
 	}
 }
@@ -111,9 +118,11 @@ func (l *learner) add(pid int, pages []uint32) bool {
 		return false
 	}
 	l.vmm = pid
-	if len(pages) != l.seen {
-		l.seen = len(pages)
-		l.touched = l.touched.followedBy(pages)
+	for _, page := range pages {
+		if len(l.touched) < maxPages && !l.isTouched[page] {
+			l.isTouched[page] = true
+			l.touched = append(l.touched, page)
+		}
 	}
 	return len(l.touched) < maxPages
 }
@@ -126,7 +135,7 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
 		return nil
 	}
-	for _, pid := range l.suspects() {
+	for _, pid := range l.toScan() {
 		pages, err := l.scan(pid)
 		if err == nil { // otherwise it is no VMM, or it has ended and the earlier scans must do
 			l.add(pid, pages)
@@ -153,10 +162,13 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	return err
 }
 
-// suspects returns the VMM, or if none is known yet, the processes that may be it.
-func (l *learner) suspects() []int {
+// toScan returns the VMM if more pages are wanted of it, or if none is known yet, the processes that may be it.
+func (l *learner) toScan() []int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.touched) == maxPages {
+		return nil
+	}
 	if l.vmm != 0 {
 		return []int{l.vmm}
 	}
