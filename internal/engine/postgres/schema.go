@@ -20,6 +20,11 @@ const createRows = `CREATE TABLE %s (key bytea PRIMARY KEY, value bytea NOT NULL
 	autovacuum_vacuum_scale_factor = 0.02, autovacuum_vacuum_threshold = 100000,
 	autovacuum_vacuum_cost_delay = 0.5, autovacuum_analyze_scale_factor = 1)`
 
+// A cold start notices a table that was dropped or truncated, but not one that was emptied
+// with DELETE and filled from a dump. So only nodes may change rows.
+const protectRows = `CREATE TRIGGER only_nodes BEFORE UPDATE OR DELETE ON %s FOR EACH STATEMENT
+	WHEN (current_setting('application_name') NOT LIKE 'tidemark%%') EXECUTE FUNCTION tidemark.refuse_change()`
+
 func rowsTable(id ids.Shard) string { return fmt.Sprint("tidemark.rows_", id) }
 
 var errWrongDatabase = errors.New("wrong database")
@@ -63,6 +68,6 @@ func (e *Engine) createShard(ctx context.Context, tx pgx.Tx, id ids.Shard) error
 	} else if founded {
 		return fmt.Errorf("%w: shard %d has served before, and this database has nothing of it; name the database that has", errWrongDatabase, id)
 	}
-	_, err := tx.Exec(ctx, fmt.Sprintf(createRows+`; INSERT INTO tidemark.shards (id) VALUES (%d)`, rowsTable(id), id))
+	_, err := tx.Exec(ctx, fmt.Sprintf(createRows+`; `+protectRows+`; INSERT INTO tidemark.shards (id) VALUES (%d)`, rowsTable(id), rowsTable(id), id))
 	return err
 }

@@ -77,6 +77,13 @@ BEGIN
         pg_relation_filenode('tidemark.shards'), pg_relation_filenode(('tidemark.rows_' || shard)::regclass));
 END $$ LANGUAGE plpgsql STABLE;
 
+-- The trigger on each shard's rows calls this for any session that is not a node's.
+CREATE OR REPLACE FUNCTION tidemark.refuse_change() RETURNS trigger AS $$
+BEGIN
+    RAISE 'only Tidemark''s nodes may change these rows, or its collector could delete live layers'
+        USING HINT = 'To go back to a dump, stop the nodes and restore all of it into an empty database.';
+END $$ LANGUAGE plpgsql;
+
 -- Takes a new epoch. An earlier arbiter that froze in the middle of a commit
 -- would keep the guard's row locked, so its connection is ended first.
 CREATE OR REPLACE FUNCTION tidemark.begin_epoch(shard integer, new_token bigint, standbys integer)

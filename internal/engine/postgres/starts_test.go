@@ -62,6 +62,20 @@ func (d *database) restoreRows(admin *pgx.Conn) {
 		`DELETE FROM tidemark.shards`, `INSERT INTO tidemark.shards TABLE dump`, `DROP TABLE dump`)
 }
 
+// Rows that were replaced in this way would cause no cold start, and the leader would
+// take the objects of the layers that had gone for strays.
+func TestOnlyNodesMayChangeRows(t *testing.T) {
+	d := startDatabase(t)
+	d.shard(d.options("a", 1), 0)
+	admin := d.connect(d.primary)
+	for _, statement := range []string{`DELETE FROM tidemark.rows_0`, `UPDATE tidemark.rows_0 SET value = ''`} {
+		_, err := admin.Exec(t.Context(), statement)
+		if err == nil || !strings.Contains(err.Error(), "only Tidemark's nodes") {
+			t.Errorf("%s gave %v", statement, err)
+		}
+	}
+}
+
 func TestStarts(t *testing.T) {
 	d := startDatabase(t)
 	o := d.withAllHosts("a", 1)
