@@ -2435,13 +2435,16 @@ func (x *GetSnapshotResponse) GetChain() []*Layer {
 }
 
 type ListSnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
-	Sizes         bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
-	WithMissing   bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Namespace   string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	PageSize    int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken   string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Labels      map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
+	Sizes       bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
+	WithMissing bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
+	// For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
+	// while one has an alarm for a layer, since it could then show snapshots that cannot be restored.
+	OnlyIfIntact  bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,6 +2517,13 @@ func (x *ListSnapshotsRequest) GetSizes() bool {
 func (x *ListSnapshotsRequest) GetWithMissing() bool {
 	if x != nil {
 		return x.WithMissing
+	}
+	return false
+}
+
+func (x *ListSnapshotsRequest) GetOnlyIfIntact() bool {
+	if x != nil {
+		return x.OnlyIfIntact
 	}
 	return false
 }
@@ -3282,7 +3292,7 @@ const file_repository_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"r\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
-	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\xab\x02\n" +
+	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\xd1\x02\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -3290,7 +3300,8 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12E\n" +
 	"\x06labels\x18\x04 \x03(\v2-.tidemark.v1.ListSnapshotsRequest.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12!\n" +
-	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x1a9\n" +
+	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x12$\n" +
+	"\x0eonly_if_intact\x18\x10 \x01(\bR\fonlyIfIntact\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +

@@ -145,13 +145,16 @@ type Query struct {
 	Namespace string
 	Labels    map[string]string
 	Sizes     bool // fill in each one's size and depth
+	// OnlyIfIntact makes the listing fail if it could show a snapshot that cannot be
+	// restored. Set it if you delete some snapshots because others exist.
+	OnlyIfIntact bool
 }
 
 // Find lists the snapshots that a Query selects, shard by shard.
 func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, error] {
 	return pages(func(token string) ([]*api.Snapshot, string, error) {
 		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{
-			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, PageSize: pageSize, PageToken: token,
+			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, OnlyIfIntact: q.OnlyIfIntact, PageSize: pageSize, PageToken: token,
 		})
 		return resp.GetSnapshots(), resp.GetNextPageToken(), err
 	})

@@ -40,7 +40,9 @@ func init() {
 newest --keep-last of them, those younger than --older-than, and those with a
 name, even one that they get while it runs. It deletes the rest, once you agree.
 
-Snapshots of the same age, such as one and its squashed copy, count as one.`,
+Snapshots of the same age, such as one and its squashed copy, count as one.
+With --keep-last it waits for a recovery to settle, and refuses to run while layers
+are missing or damaged, because the ones that it keeps might be the broken ones.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
@@ -103,6 +105,7 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	if err != nil {
 		return err
 	}
+	p.query.OnlyIfIntact = p.keepLast > 0
 	var all []*api.Snapshot
 	for s, err := range r.Find(ctx, *p.query) {
 		if err != nil {

@@ -22,7 +22,10 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
 		page, err := c.Peers().ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
-			Shard: shard, Request: &api.ListSnapshotsRequest{Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, PageSize: size, PageToken: after},
+			Shard: shard, Request: &api.ListSnapshotsRequest{
+				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
+				PageSize: size, PageToken: after,
+			},
 		})
 		return page.GetSnapshots(), page.GetNextPageToken(), err
 	})

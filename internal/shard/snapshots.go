@@ -142,6 +142,11 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req 
 		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
 	}
 	state := view.State()
+	if req.GetOnlyIfIntact() {
+		if err := s.checkIntact(state); err != nil {
+			return nil, err
+		}
+	}
 	for _, snapshot := range snapshots {
 		// A caller that keeps the newest of a listing must not count one that cannot be restored.
 		missing := !view.Whole(&state, snapshot.Head)
@@ -166,4 +171,13 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req 
 		reply.Snapshots = append(reply.Snapshots, listed)
 	}
 	return reply, nil
+}
+
+// checkIntact fails if a layer of this shard may be lost although its snapshots are listed.
+// Those may be on any shard, so it does not matter whether this one lists any.
+func (s *Shard) checkIntact(state catalog.State) error {
+	if state.Losses.Alarms > 0 {
+		return api.Errorf(api.InvalidArgument, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
+	}
+	return state.Recovery.Err()
 }
