@@ -43,12 +43,14 @@ Read docs/operations.md first.`,
 		if err != nil {
 			return fmt.Errorf("%w; choose another from tidemark backup list", err)
 		}
-		if c.Shards < shards {
-			return fmt.Errorf("%w: the backup has %d shards; set shards to that in every node's file", errUsage, shards)
-		}
 		records, err := readAllRecords(ctx, layers, shards)
 		if err != nil {
 			return err
+		}
+		// Nobody would ever report or delete the objects of a shard that was left out.
+		if c.Shards < len(records) {
+			return fmt.Errorf("%w: the backup has %d shards, and the repository has had %d; set shards to at least %[3]d in every node's file",
+				errUsage, shards, len(records))
 		}
 		return asker.confirmed(cmd, fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0]), func(ctx context.Context) error {
 			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders, Records: records}); err != nil {
