@@ -996,9 +996,10 @@ func (x *ListHostsResponse) GetMore() bool {
 type SettleShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Mend          bool                   `protobuf:"varint,3,opt,name=mend,proto3" json:"mend,omitempty"`                         // one page of a pass
-	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
-	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // lets the shard grant, if it has this stamp
+	Mend          bool                   `protobuf:"varint,3,opt,name=mend,proto3" json:"mend,omitempty"`                                             // one page of a pass
+	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                                              // the last page's `next`
+	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"`                     // lets the shard grant, if it has this stamp
+	RepeatPinsOn  *uint32                `protobuf:"varint,6,opt,name=repeat_pins_on,json=repeatPinsOn,proto3,oneof" json:"repeat_pins_on,omitempty"` // one page of the live links whose parents are on that shard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1062,13 @@ func (x *SettleShardRequest) GetFinishAt() uint64 {
 	return 0
 }
 
+func (x *SettleShardRequest) GetRepeatPinsOn() uint32 {
+	if x != nil && x.RepeatPinsOn != nil {
+		return *x.RepeatPinsOn
+	}
+	return 0
+}
+
 type SettleShardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unsettled     bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
@@ -1070,6 +1078,7 @@ type SettleShardResponse struct {
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
 	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
 	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
+	Broken        bool                   `protobuf:"varint,10,opt,name=broken,proto3" json:"broken,omitempty"`                    // a link of the page of `repeat_pins_on` has a parent that is not whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1160,13 @@ func (x *SettleShardResponse) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *SettleShardResponse) GetBroken() bool {
+	if x != nil {
+		return x.Broken
+	}
+	return false
 }
 
 // A link's pin.
@@ -2234,12 +2250,14 @@ const file_peer_proto_rawDesc = "" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"u\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb3\x01\n" +
 	"\x12SettleShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04mend\x18\x03 \x01(\bR\x04mend\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x02\x10\x03\"\xe2\x01\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12)\n" +
+	"\x0erepeat_pins_on\x18\x06 \x01(\rH\x00R\frepeatPinsOn\x88\x01\x01B\x11\n" +
+	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\xfa\x01\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
@@ -2247,7 +2265,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x04R\x05stampJ\x04\b\x03\x10\x04\"d\n" +
+	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12\x16\n" +
+	"\x06broken\x18\n" +
+	" \x01(\bR\x06brokenJ\x04\b\x03\x10\x04\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
@@ -2491,6 +2511,7 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
+	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -77,3 +77,31 @@ The first two are in the rules as they were handed over, and the model has a var
 - Accepting a loss removed the mark before the descendants were dropped, and for that moment another shard was told that the chain was whole.
 - A catalog with no rows at all, taken over, issued holder numbers from 1 again.
 - The scrub turned a false 404 during a recovery into a finding that only accepting the loss could clear. Damaged layers are now read again too.
+
+## What a second reader found
+
+A reviewer who had written none of this asked again what an operator might do. Each of these was reproduced, and has a test.
+
+| What was done | What happened | Now |
+|---|---|---|
+| A standby that lacked a second of commits was promoted | It won the record, and deleted the layers under 10 of 10 holds while `status` was reporting its five unaccounted objects. | The search after a cold start pauses deletion. |
+| Old disks of one shard won the record | They deleted the parents of another shard's snapshots, which went on being granted. | Links repeat their pins in that search. |
+| One table of PostgreSQL was emptied with `DELETE` and filled from a dump, under running nodes | There was no cold start. The leader wrote its newer state over the older rows, so the later layers counted as issued and had no rows. Six published snapshots were deleted as strays, and all was "well". | A trigger refuses the `DELETE`. |
+| `prune --keep-last 1` ran while the newest snapshot had an alarm, or while a restore was settling | It kept the broken snapshot and deleted the last good one. | It asks for a listing that is refused in both states. |
+| A restore had as many shards as the backup, but fewer than the cluster had since | The objects of the other shards were never reported or deleted. | The command counts the ownership records. |
+| `doctor --restore-marker` was given a file with the first of two stores | It wrote "store 1 of 1", and the real configuration was then refused. | The ownership record says how many buckets there are. |
+| A false 404 hid the record of a shard whose joining was lost | Settling left that shard out, and its links' parents lost their holds. | The engine's count of shards is a second witness. Both would have to be wrong. |
+
+**Why a search, and why so narrow.** The first idea was to pause on any unaccounted object. But a copy that ran for a moment
+leaves such objects too, and the original must need no operator. A copy issues only from a block that it has claimed itself. So an
+object in *our own* old block, beyond our counter, proves that we have lost commits, and nothing else can put one there.
+It costs one listing of each spread, and one repeated pin for each link, inside a wait that needs every shard anyway.
+
+Running settling's whole pass was the other idea. It marks every shard as having gone back, which starts the search for forgotten
+holds, and that *releases* links' holds. A crash of a healthy cluster should not switch on more deletion.
+
+Delaying only the DELETE was not enough, because a condemned parent never lives again. So nothing is condemned during the search.
+The first version made a shard that was not yet founded wait for pins that it could not take; the simulation found that in 24 seeds.
+
+**Left as it is.** Lost commits that uploaded nothing and made no link leave no trace. Rolling back the catalog and the buckets together issued
+8 of 10 snapshot IDs again, and nothing is left that could know; [the guarantees](../docs/guarantees.md#what-it-assumes) now say so.

@@ -39,8 +39,12 @@ func (c Committed) Proposals(span Span, limit int) []Proposal {
 // Condemn is the fence. It checks again that each proposed layer has no
 // reference, and condemns it in the same decision: a grant that came before
 // has protected it, and one that comes after is refused (I5). While the
-// collector is paused it does nothing, and returns false.
+// collector is paused, or the shard is still searching for lost commits, it does
+// nothing, and returns false.
 func (tx *Tx) Condemn(proposals []Proposal) bool {
+	if tx.State.Ownership.Searching {
+		return false
+	}
 	if tx.State.WhyPaused() != "" {
 		return false
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -65,6 +66,29 @@ func (tx *Tx) Mend(from []byte, limit int) (page MendPage) {
 	}
 	return page
 }
+
+// LiveLinksTo returns the pins of the live links whose parents are on one shard, among
+// about limit links from a page's Next. Nil starts with the first.
+func (tx *Tx) LiveLinksTo(shard ids.Shard, from []byte, limit int) (page MendPage) {
+	links := in(tableLinkTo).shard(shard)
+	if bytes.Compare(from, links) < 0 {
+		from = links
+	}
+	keys := tx.keys(from, links.end(), limit)
+	if len(keys) == limit {
+		page.Next = keys[limit-1].tag(0)
+	}
+	for _, k := range keys {
+		link, _ := tx.linkTo(ids.Layer{Shard: shard, Serial: k.lastSerial()})
+		if link.State == Sealed {
+			page.Links = append(page.Links, tx.mendLink(k))
+		}
+	}
+	return page
+}
+
+// ParentMissing reports whether a link's parent was not whole when its pin was last repeated.
+func (v *View) ParentMissing(pin LinkPin) bool { return v.has(missingKey(pin.Parent)) }
 
 // mendLink replaces a token from before the shard went back. In the lost
 // commits its link may have died, and that release may still be on its way.

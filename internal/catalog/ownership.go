@@ -31,11 +31,12 @@ var (
 
 // A Record is the value of an ownership record. No two writes have the same one.
 type Record struct {
-	Epoch      string `json:"epoch"`           // a random value
-	Number     uint64 `json:"number"`          // it rises with each write
-	Block      uint64 `json:"block"`           // of serials, which the writer was using
-	Generation int    `json:"generation"`      // how many restores came before the writer
-	Final      bool   `json:"final,omitempty"` // the writer had stopped granting
+	Epoch      string `json:"epoch"`             // a random value
+	Number     uint64 `json:"number"`            // it rises with each write
+	Block      uint64 `json:"block"`             // of serials, which the writer was using
+	Generation int    `json:"generation"`        // how many restores came before the writer
+	Final      bool   `json:"final,omitempty"`   // the writer had stopped granting
+	Buckets    int    `json:"buckets,omitempty"` // how many the repository has, in case their markers are lost
 }
 
 // ParseRecord reads a record. Anything else that a store may return is an error.
@@ -61,6 +62,13 @@ type Ownership struct {
 	Foreign bool
 	// Waiting is set from a cold start or a takeover until the next write.
 	Waiting bool
+	// Searching is set from a cold start until the shard has searched the bucket and the
+	// other shards for traces of commits that it has lost, or a final record has shown
+	// that there are none. Nothing is condemned meanwhile.
+	Searching bool
+	// Unissued is where the counter stood when that search became due. An object with
+	// this serial, or a later one of its block, can only come from a lost commit (I14).
+	Unissued uint64
 
 	unchecked bool   // the records have not been read since then
 	founded   bool   // this history has had a record in every bucket
@@ -74,11 +82,12 @@ type Ownership struct {
 }
 
 func (o *Ownership) fields(c *codec) {
-	c.flags(&o.Foreign, &o.Waiting, &o.unchecked, &o.founded)
+	c.flags(&o.Foreign, &o.Waiting, &o.unchecked, &o.founded, &o.Searching)
 	number(c, &o.coldStart)
 	number(c, &o.number)
 	number(c, &o.startedAt)
 	c.text(&o.accepted)
+	number(c, &o.Unissued)
 }
 
 // checked reports whether the records were this history's when they were last read.
@@ -105,6 +114,10 @@ func (tx *Tx) NoteColdStart(coldStart uint64) {
 	if o := &tx.State.Ownership; o.coldStart != coldStart {
 		o.coldStart = coldStart
 		tx.State.doubtHistory()
+		if !o.Searching && !tx.State.Recovery.Unsettled() { // a recovery does more than the search
+			o.Searching = true
+			o.Unissued = tx.State.NextSerial()
+		}
 	}
 }
 
@@ -192,12 +205,17 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 	}
 	// No other shard can join, and so none can confirm, until shard 0 has been founded.
 	awaitsOthers := read.Unconfirmed && (o.founded || tx.shard != 0)
+	// A shard that is not founded cannot search, and has granted nothing.
+	awaitsOthers = awaitsOthers || o.Searching && o.founded
 	if o.Waiting && old && (!read.Waited || awaitsOthers) {
 		return RecordWrite{}, ErrMustWait
 	}
 	o.number++
 	tx.put(epochKey(read.Epoch), &pointer{o.number})
-	next := Record{Epoch: read.Epoch, Number: o.number, Block: tx.State.serials.block(), Generation: read.Generation, Final: o.stopping}
+	next := Record{
+		Epoch: read.Epoch, Number: o.number, Block: tx.State.serials.block(), Generation: read.Generation, Final: o.stopping,
+		Buckets: len(read.Values),
+	}
 	return RecordWrite{Record: next, covers: tx.State.NextSerial()}, nil
 }
 
@@ -228,6 +246,7 @@ func (tx *Tx) RecordWritten(w RecordWrite) Covered {
 	o.founded = true
 	o.unchecked = false
 	o.Waiting = false
+	o.Searching = false
 	o.accepted = ""
 	return Covered{below: w.covers}
 }

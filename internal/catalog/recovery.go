@@ -16,6 +16,7 @@ const (
 	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
 	forcedPause    = "alarm: the shard was forced to start or lost a majority of its disks, and may have forgotten holds and snapshots"
 	takenOverPause = "alarm: the shard took the bucket over from another history, and lacks that history's holds and snapshots"
+	forgottenPause = "alarm: the shard has lost commits, as on old disks or an old copy of the database, and may have forgotten holds and snapshots"
 	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
 )
 
@@ -90,6 +91,7 @@ func (tx *Tx) EnterEra(era uint64) {
 func (tx *Tx) goBack(pause string) {
 	s := tx.State
 	s.doubtHistory()
+	s.Ownership.Searching = false // a recovery does more
 	tx.unsettle(unwalked, pause)
 	s.Recovery.before = s.NextSerial()
 	s.Reconcile.After = 0
@@ -122,6 +124,15 @@ func (s *State) MayWalk() bool { return s.Serving() == nil && !s.Ownership.Waiti
 func (tx *Tx) NoteGoingBack() {
 	if !tx.State.Recovery.GoneBack() {
 		tx.restamp()
+	}
+}
+
+// NoteLostCommits takes the news that the search after a cold start has found a trace of
+// commits that the record never named. Deletion waits for an operator, as after a recovery.
+// Those commits could delete nothing, so the shard has no layers to look for and grants on.
+func (tx *Tx) NoteLostCommits() {
+	if !tx.State.Recovery.UnderWay() {
+		tx.unsettle(settled, forgottenPause)
 	}
 }
 

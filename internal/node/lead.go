@@ -76,7 +76,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 		Settler: &settle.Shard{
 			ID: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(),
-			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log,
+			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
 	}
 	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }

@@ -92,6 +92,7 @@ func (o *Owner) Chores() []chore.Chore {
 	return []chore.Chore{
 		{Name: "write the ownership record", Step: o.keepRecord, Bell: o.asked},
 		{Name: "claim IDs", Step: o.claim, Bell: o.claims},
+		{Name: "search for lost commits", Step: (&search{Owner: o}).step},
 	}
 }
 

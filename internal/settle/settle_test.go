@@ -173,12 +173,18 @@ func (p *pair) state(id int) catalog.State { return p.shards[id].Arbiter.Committ
 
 // remember returns a function that forces a shard back to how it is now.
 func (p *pair) remember(id int) (force func()) {
+	rows := p.copyRows(id)
+	return func() { p.start(id, rows(), 1) }
+}
+
+// copyRows returns a function that makes a copy of a shard's rows as they are now.
+func (p *pair) copyRows(id int) func() *memory.Shard {
 	var batch engine.Batch
 	must(0, p.rows[id].Scan([]byte{0}, []byte{255}, func(k, v []byte) bool { batch.Add(engine.Put, k, v); return true }))
-	return func() {
+	return func() *memory.Shard {
 		rows := memory.New()
 		must(0, rows.Commit(engine.Guard{Epoch: must(rows.Begin(p.t.Context()))}, &batch)())
-		p.start(id, rows, 1)
+		return rows
 	}
 }
 

@@ -32,6 +32,8 @@ type Shard struct {
 	Config  config.Collector
 	Batch   int // things in one decision
 	Log     *slog.Logger
+	// EngineShards returns how many shards the engine knows of. It may be nil.
+	EngineShards func() int
 
 	// mending keeps pages in order. An answer that was taken after a later page's
 	// could be from before another forced start, and drop what has come back.
@@ -48,8 +50,11 @@ func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)
 	})
 }
 
-// SettleShard mends a page, or finishes the shard, or only says how it stands.
+// SettleShard mends a page, or repeats some pins, or finishes the shard, or only says how it stands.
 func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_ *api.SettleShardResponse, err error) {
+	if req.RepeatPinsOn != nil {
+		return s.repeatPins(ctx, ids.Shard(*req.RepeatPinsOn), req.From)
+	}
 	var next []byte
 	if req.Mend {
 		if next, err = s.mend(ctx, req.From); err != nil {
@@ -106,12 +111,16 @@ func (s *Shard) remind(ctx context.Context, page catalog.MendPage, shards int) e
 	return nil
 }
 
-// countShards asks the bucket too as shard 0 begins a pass, since its list may have gone back.
+// countShards asks the engine and the bucket too as shard 0 begins a pass, since its list
+// may have gone back. Any one of them is enough to show that a shard exists (I13).
 func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
 	view := s.Arbiter.Committed()
 	n := view.State().Shards
 	if s.ID != 0 || !first || view.Err() != nil {
 		return n, view.Err()
+	}
+	if s.EngineShards != nil {
+		n = max(n, s.EngineShards())
 	}
 	for ; ; n++ {
 		if founded, err := s.Store.Founded(ctx, ids.Shard(n)); !founded {

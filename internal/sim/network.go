@@ -154,6 +154,9 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 
 func (p peers) SettleShard(ctx context.Context, req *api.SettleShardRequest) (*api.SettleShardResponse, error) {
 	what := saying("SettleShard, mending: %v, from %x", req.Mend, req.From)
+	if req.RepeatPinsOn != nil {
+		what = saying("Repeat the pins on shard %d, from %x", *req.RepeatPinsOn, req.From)
+	}
 	if req.FinishAt != 0 {
 		what = saying("Finish at %d", req.FinishAt)
 	}

@@ -211,6 +211,9 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 	if len(users) != 1 {
 		return marker{}, fmt.Errorf("%w: it has objects of %d repositories, so whose it is cannot be told", ErrForeign, len(users))
 	}
+	if err := checkBucketCount(ctx, bucket, users[0], count); err != nil {
+		return marker{}, err
+	}
 	objects, _, err := bucket.List(ctx, layersPrefix+string(users[0])+"/", "")
 	if err != nil {
 		return marker{}, err
@@ -223,6 +226,24 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 		}
 	}
 	return marker{Repository: users[0], Bucket: index, Buckets: count}, nil
+}
+
+// checkBucketCount asks shard 0's ownership record, if there is one. The layers cannot show
+// that a bucket was left out, because those of the first of two also fit a single one.
+func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Repository, count int) error {
+	text, _, err := bucket.Read(ctx, NewLayers(repository, nil).recordKey(0))
+	if errors.Is(err, ErrMissing) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	record, _ := catalog.ParseRecord(string(text)) // one that is damaged says nothing
+	if record.Buckets != 0 && record.Buckets != count {
+		return fmt.Errorf("%w: the repository has %d stores, and the file lists %d; use the stores that the nodes have, in the same order",
+			ErrForeign, record.Buckets, count)
+	}
+	return nil
 }
 
 // Founded reports whether a shard has served in this generation, which its first

@@ -1,0 +1,54 @@
+package settle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// repeatPins repeats one page of this shard's pins on a shard that has started cold, and
+// may have forgotten them (I15). It changes nothing if that shard has forgotten nothing.
+func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api.SettleShardResponse, error) {
+	// A link whose token gets no hold is given another, which must be sent too.
+	const attempts = 4
+	var sent []catalog.LinkPin
+	for range attempts {
+		var page catalog.MendPage
+		reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
+			page = tx.LiveLinksTo(on, from, s.Batch)
+			return &api.SettleShardResponse{
+				Shards: uint32(tx.State.Shards), Next: page.Next, Broken: slices.ContainsFunc(page.Links, tx.ParentMissing),
+			}, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		page.Links = slices.DeleteFunc(page.Links, func(pin catalog.LinkPin) bool { return slices.Contains(sent, pin) })
+		// Links that are made meanwhile have just been pinned, and must not keep this going.
+		if sent != nil {
+			page.Links = slices.DeleteFunc(page.Links, func(pin catalog.LinkPin) bool { return !hasParent(sent, pin.Parent) })
+		}
+		if len(page.Links) == 0 {
+			return reply, nil
+		}
+		if !s.mending.TryLock() {
+			return nil, errBusy
+		}
+		err = s.remind(ctx, page, 0)
+		s.mending.Unlock()
+		if err != nil {
+			return nil, fmt.Errorf("repeating the pins of shard %d: %v", s.ID, err)
+		}
+		sent = append(sent, page.Links...)
+	}
+	return nil, errors.New("the links' new tokens get no holds; check the nodes' clocks")
+}
+
+func hasParent(pins []catalog.LinkPin, parent ids.Layer) bool {
+	return slices.ContainsFunc(pins, func(pin catalog.LinkPin) bool { return pin.Parent == parent })
+}

@@ -1,0 +1,101 @@
+package settle
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// oldDisks returns a function that starts shard 0 cold from its rows as they are now. It
+// does not know that it has gone back, and wins the record if that has not been written since.
+func (p *pair) oldDisks() (start func()) {
+	p.do(0, func(tx *catalog.Tx) { tx.LearnShards(2) })
+	rows := p.copyRows(0)
+	return func() {
+		p.start(0, rows(), 0)
+		p.do(0, func(tx *catalog.Tx) { tx.NoteColdStart(1) })
+		p.record(0)
+		p.run(p.settlers[0].Owner.Chores(), "claim")
+	}
+}
+
+func (p *pair) repeatPins() { p.run(p.settlers[0].Owner.Chores(), "search") }
+
+func TestOldDisksThatWinTheRecordKeepTheParentsOfLinks(t *testing.T) {
+	for _, wait := range []time.Duration{0, 3 * time.Hour} { // by then the links' tokens have expired
+		p := newPair(t)
+		parents := []string{p.parent(), p.parent(), p.parent(), p.parent(), p.parent()}
+		p.parent()
+		start := p.oldDisks()
+		for _, parent := range parents {
+			p.publish(must(p.child(parent)))
+		}
+		start()
+		p.elapsed += wait
+		p.do(0, (*catalog.Tx).AdvanceHorizon)
+		early := p.collect()
+		p.repeatPins()
+		if late := p.collect(); early != 0 || late != 1 || p.state(0).Paused != "" {
+			t.Errorf("after %v, %d layers were doomed before the pins and %d after, and one has no child; the pause is %q", wait, early, late, p.state(0).Paused)
+		}
+	}
+}
+
+func TestOldDisksThatLackALinksParentStopDeleting(t *testing.T) {
+	p := newPair(t)
+	p.parent() // it might be the lost parent's parent
+	start := p.oldDisks()
+	parent := p.parent()
+	p.publish(must(p.child(parent)))
+	start()
+	p.repeatPins()
+	_, adding := p.child(parent)
+	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	if doomed := p.collect(); doomed != 0 || adding == nil || resuming == nil {
+		t.Fatalf("%d layers are doomed, adding to the broken chain gave %v, and resuming gave %v", doomed, adding, resuming)
+	}
+	p.acceptLoss()
+	p.resume()
+	if doomed := p.collect(); doomed != 1 {
+		t.Errorf("%d layers are doomed once the loss is accepted", doomed)
+	}
+}
+
+func TestAColdStartThatLostNothingChangesNoLink(t *testing.T) {
+	p := newPair(t)
+	for range 5 {
+		must(p.child(p.parent()))
+	}
+	p.oldDisks()()
+	p.repeatPins()
+	p.record(0)
+	for id := range p.shards {
+		if s := p.state(id); s.Recovery.GoneBack() || s.WhyPaused() != "" || s.Ownership.Waiting {
+			t.Errorf("shard %d has %+v", id, s)
+		}
+	}
+}
+
+// denying is a bucket that says that no shard has a record.
+type denying struct{}
+
+func (denying) Founded(context.Context, ids.Shard) (bool, error) { return false, nil }
+
+func TestAFalse404LeavesNoShardOutOfSettling(t *testing.T) {
+	p := newPair(t)
+	parent := p.parent()
+	force := p.remember(0)
+	must(p.child(parent))
+	force()
+	p.settlers[0].Store = denying{}
+	p.settlers[0].EngineShards = func() int { return 2 }
+	p.settle()
+	p.resume()
+	if p.collect() > 0 {
+		t.Error("the parent of the other shard's child is doomed")
+	}
+}

@@ -1,0 +1,107 @@
+package test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// These tests are about commands that are right by themselves, and run at a bad moment.
+
+func TestPruneKeepsTheLastGoodSnapshotWhileTheNewestIsLost(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	good := w.publishOn(0, "")
+	lost := w.publishOn(1, "")
+	w.check(os.Remove(objectPath(w.store, lost.layers[1].Key)))
+	eventually(w, "the alarm rings", func() bool { return w.collector(1).Paused != "" })
+
+	prune := []string{"prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"}
+	w.wantText(w.cli(2, prune...), "fsck")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.cli(0, "gc", "resume")
+	w.cli(0, prune...)
+	w.restore(good)
+}
+
+func TestPruneDuringARestoreCountsNoSnapshotThatHasNoBytes(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	good := w.publish("", 1)
+	withdrawn := w.publish("", 1)
+	id := w.cli(0, "backup", "take")
+	w.delete(withdrawn)
+	w.waitUntilGone(withdrawn.layers...)
+
+	w.restoreFrom(id)
+	w.cli(0, "prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes")
+	w.cli(5, "fsck")
+	w.host = w.register(t.Name(), "first")
+	w.restore(good)
+}
+
+func TestARestoreNeedsTheShardsThatWereAddedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	node := w.cluster.Nodes()[0]
+	w.publish("", 1)
+	id := w.cli(0, "backup", "take")
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) { c.Shards = 2 })
+	w.restart(node)
+	w.publishOn(1, "")
+
+	node.Kill()
+	w.reconfigure(node, func(c *config.Node) { c.Shards = 1 })
+	w.wantText(w.cli(2, "backup", "restore", id, "--config", node.Config, "--yes"), "at least 2")
+	w.reconfigure(node, func(c *config.Node) { c.Shards = 2 })
+	w.restoreFrom(id)
+	w.cli(0, "fsck")
+	w.expect(w.collector(1).Losses.UnaccountedObjects == 2, w.collector(1).Losses)
+}
+
+// The first run writes its record only once, so that the lost commits never reach the record.
+func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) { c.Testing.RecordEvery = time.Hour })
+	w.restart(node)
+	held := w.publish("", 1)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+	node.Freeze()
+	w.copyDirs(".old")
+	node.Thaw()
+	w.pin(held.Id)
+	later := w.publish("", 1)
+	node.Kill()
+
+	w.swapDirs(".old")
+	w.reconfigure(node, func(c *config.Node) { c.Testing.RecordEvery = recordEvery })
+	w.restart(node)
+	w.delete(held)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+	outlastTheWait()
+	w.wantStored(held, later)
+	w.waitForStatus(1, "has lost commits")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.cli(0, "gc", "resume")
+	w.waitUntilGone(held.layers[0], later.layers[0])
+	w.waitForStatus(0, "All is well")
+}
+
+func TestMarkersAreNotPutBackForTooFewStores(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Stores: 2})
+	w.publishMany(5)
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.check(os.Remove(objectPath(w.store, "tidemark/repository.json")))
+	w.reconfigure(node, func(c *config.Node) { c.Stores = c.Stores[:1] })
+	w.wantText(w.cli(1, "doctor", "--restore-marker", "--config", node.Config), "has 2 stores")
+}
