@@ -96,7 +96,7 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	}
 	source := &lastingHold{serving: serving}
 	source.current.Store(hold)
-	chain, err := layers.OpenChain(starting, hold)
+	chain, err := layers.OpenChain(starting, source)
 	if err == nil {
 		err = a.serve(serving, chain, names)
 	}
