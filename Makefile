@@ -157,6 +157,7 @@ audit: ## Break clusters under users of every kind for half an hour, and check t
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./internal/torture ./internal/torture/systemclock
+	go test -tags hardship -count=1 -v -run SlowSystemClock ./test
 
 renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
 	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./internal/torture ./test

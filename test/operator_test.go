@@ -1,9 +1,10 @@
 package test
 
 import (
+	"net/http"
 	"os"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
@@ -64,16 +65,15 @@ func TestARestoreNeedsTheShardsThatWereAddedAfterTheBackup(t *testing.T) {
 	w.expect(w.collector(1).Losses.UnaccountedObjects == 2, w.collector(1).Losses)
 }
 
-// The first run writes its record only once, so that the lost commits never reach the record.
 func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1})
 	node := w.cluster.Nodes()[0]
-	node.Stop()
-	w.reconfigure(node, func(c *config.Node) { c.Testing.RecordEvery = time.Hour })
-	w.restart(node)
 	held := w.publish("", 1)
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+	// The commits that will be lost must not reach the record.
+	store.deny(func(req *http.Request) bool {
+		return req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/")
+	})
 	node.Freeze()
 	w.copyDirs(".old")
 	node.Thaw()
@@ -82,7 +82,7 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	node.Kill()
 
 	w.swapDirs(".old")
-	w.reconfigure(node, func(c *config.Node) { c.Testing.RecordEvery = recordEvery })
+	store.stop()
 	w.restart(node)
 	w.delete(held)
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)

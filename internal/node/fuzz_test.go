@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -54,7 +55,12 @@ func FuzzEveryCall(f *testing.F) {
 		if target.stale {
 			// An earlier input may have rightly stopped grants, say by listing a shard
 			// that nobody runs. Then the old things must do.
-			_ = target.furnish(t.Context(), 2*time.Second)
+			// The seeds do not, so they must all find things that exist.
+			if flag.Lookup("test.fuzz").Value.String() == "" {
+				check(t, target.furnish(t.Context(), time.Minute))
+			} else {
+				_ = target.furnish(t.Context(), 2*time.Second)
+			}
 		}
 		request := dynamicpb.NewMessage(method.Input())
 		if proto.Unmarshal(data, request) == nil {
