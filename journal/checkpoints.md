@@ -59,3 +59,27 @@ average of 65 on 32). The heap includes the cache's, which may take 64 MiB.
 | 256 MiB | 123 MiB | 6.8 s |
 | No bound | 324 MiB | 6.3 s |
 
+## 2,500 checkpoints
+
+[The results](../docs/volumes.md#measurements) are with the documents. The targets were stored bytes within twice the readable ones,
+uploads within five times the dirty bytes, and a last resume within 1.5 times the first. The aims were 1.5, 3 and 1.1.
+
+- **Stored bytes** met the target, and the aim at the median. The worst moments were at 1.6, because a merge starts at 1.5.
+- **Uploads** missed the aim, at 3.3 to 3.5. Against the bytes that the guest wrote they are below 1, but that credits merging with
+  the work of compression. The figure that counts divides by the changed blocks, without zeros and copies, at the template's rate
+  of compression.
+- **The last resume** met the target for opening. Reading hot memory missed it in three runs of six, at up to 1.9 times. Hot pages
+  are rewritten one by one, so each layer's chunks keep a few that are live, and all of those chunks must be fetched. The run that
+  ended just after a large merge had 1.0. Merging more often would cost uploads, which are already above their aim. A working
+  set is stored in one piece to avoid this, and these runs have none.
+- **Depth** reached 43 on one host, against 18 when moving. With no time between checkpoints, twenty or more are taken during one
+  large merge. A guest that checkpoints faster still would reach 60 and wait.
+
+The first runs left the cache's read-ahead on. It fetched 6 MiB or more past the hot range, which hid part of the difference
+between the first and the last snapshot.
+
+## The long random runs
+
+Sixteen runs of 8,000 moves, on three nodes that were killed 70 times, had 12,153 confirmed checkpoints, 5,406 that failed, 704 that
+were published although their callers saw an error, 3,343 forks, 726 merges, 3,284 deaths of a Manager and 1,404 full disks. No byte was
+wrong, and nothing was left in the catalog. A run on a real tmpfs that was filled again and again met 2,234 refusals, with the same result.
