@@ -52,7 +52,7 @@ are copied into the oldest. The newer one hides all that the copy changes until 
 
 ## Reading blocks that are in layers
 
-The cache keeps layers compressed, and 48 MiB of decoded chunks in memory. A guest's disk is larger than that, and is served by
+The cache keeps layers compressed, and 48 MiB of decoded chunks in memory. A guest's disk is larger than that, and may be read by
 direct I/O, so each read of 4 KiB decoded and verified 64 KiB. That version is commit b69d12d. Now decoded chunks of disks also go
 to a ring in a local file, with a CRC of each block in memory. It takes up to a third of the cache's bound, and forks share it.
 
@@ -67,6 +67,10 @@ cores, at a load average of 110 on 32, without FUSE, which adds tens of microsec
 | **Read from layers, with the ring** | 2.9 | 136 |
 | Overwrite a local file | 8.6 | 58 |
 | Overwrite what the overlay has | 9.9 | 61 |
+
+The first ring relied on those CRCs to notice a chunk that was not written yet, or had been overwritten during a read. That was
+wrong: a guest chooses its own blocks and can forge a CRC, so it could have had them served to another VM. A CRC is good only
+against a faulty disk.
 
 The ring costs a write of each chunk that is decoded, and the page cache that holds it. It is empty after a restart, and blocks
 that a checkpoint has just moved into a layer are decoded once more. Keeping published generations as a cache would have spared
