@@ -125,6 +125,8 @@ type Replica struct {
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
 	// Settled says that it has led for long enough to have warmed up.
 	Settled bool `json:",omitempty"`
+	// Tenured says that it has led for its Tenure.
+	Tenured bool `json:",omitempty"`
 	// Load is how many bytes a second the shard has lately committed.
 	Load   int `json:",omitempty"`
 	Digest Digest
@@ -143,6 +145,7 @@ type Report struct {
 	Full             bool    `json:",omitempty"` // its disk is
 	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
 	Fitness          Fitness `json:",omitzero"`
+	Speed            Speed   `json:",omitzero"`
 	Failing          bool    `json:",omitempty"` // one of its replicas was lately stopped for replace_after
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
@@ -183,6 +186,22 @@ func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 		}
 	}
 	return url, term
+}
+
+// Leading is Leader for all the shards that have one.
+func (v View) Leading() map[ids.Shard]string {
+	leaders := make(map[ids.Shard]string, len(v.Members))
+	terms := make(map[ids.Shard]uint64, len(v.Members))
+	for url, node := range v.Nodes {
+		for shard, r := range node.Hosted {
+			members, listed := v.Members[shard]
+			if listed && node.Live && r.Leads && r.Term > terms[shard] && Forced(r.Term) >= members.Forced {
+				leaders[shard] = url
+				terms[shard] = r.Term
+			}
+		}
+	}
+	return leaders
 }
 
 // wantedReplicas also counts the last word of a node that may be back soon. In

@@ -12,6 +12,8 @@ type Impairment int
 const (
 	// Unimpaired is a node that is fit to lead.
 	Unimpaired Impairment = iota
+	// Slow is a node that callers wait for much longer than for the others.
+	Slow
 	// Strained is a node that does the whole job, but had better leave it to
 	// another. Its disk is nearly full, or it is leaving the cluster.
 	Strained
@@ -70,9 +72,12 @@ func (h *FitnessHistory) Observe(now time.Time, impairment Impairment, why strin
 	return f
 }
 
-// Fitness returns what a node says of itself, together with its disk and its orders.
+// Fitness returns what a node says of itself, together with its speed, its disk and its orders.
 func (v View) Fitness(url string) Fitness {
 	f := v.Nodes[url].Fitness
+	if v.Nodes[url].Speed.Slow {
+		f = f.AtLeast(Slow, "the node is slow")
+	}
 	if v.Nodes[url].Full {
 		f = f.AtLeast(Strained, "the disk is nearly full")
 	}

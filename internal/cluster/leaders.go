@@ -18,21 +18,20 @@ const (
 
 // Leaders returns who should lead each shard that has a leader. It starts from
 // today's leaders and moves one only if it is unfit or to even out the load, so a
-// balanced cluster stays as it is.
+// balanced cluster stays as it is. All the shards of an unfit node move at once.
 //
-// A new leader has nothing cached. So while any shard is busy there is one move
-// at a time, and none until every leader has settled.
+// A new leader has nothing cached. So while any shard is busy, a node takes part in
+// one move for balance at a time, and in none until all its leaders have settled.
 func (v View) Leaders() map[ids.Shard]string {
 	s := v.seating()
-	busy := slices.ContainsFunc(s.shards, func(shard ids.Shard) bool { return s.weight[shard] > quietLoad })
-	for !busy || s.settled {
-		chain := s.relief()
-		if len(chain) == 0 {
-			break
-		}
-		if busy {
-			s.move(chain[0])
-			break
+	for chain := s.relief(); len(chain) > 0; chain = s.relief() {
+		if s.busy {
+			// The rest of the chain waits until this move has made room for it.
+			for _, h := range chain {
+				s.unsettled[s.leader[h.shard]] = true
+				s.unsettled[h.to] = true
+			}
+			chain = chain[:1]
 		}
 		for _, h := range chain {
 			s.move(h) // this lowers the greatest of the loads that it changes, so the loop ends
@@ -43,49 +42,99 @@ func (v View) Leaders() map[ids.Shard]string {
 
 // A seating is who leads what, and who else could.
 type seating struct {
-	shards  []ids.Shard // the lightest first
-	weight  map[ids.Shard]int
-	leader  map[ids.Shard]string
-	fit     map[ids.Shard][]string
-	load    loads
-	settled bool
+	weight map[ids.Shard]int
+	leader map[ids.Shard]string
+	fit    map[ids.Shard][]string
+	total  int  // of the weights
+	busy   bool // some shard is
+
+	led       map[string][]ids.Shard // the lightest first
+	load      loads
+	speed     map[string]Speed
+	unsettled map[string]bool
 }
 
 // seating has today's leaders, but for those that must go.
 func (v View) seating() seating {
-	s := seating{weight: map[ids.Shard]int{}, leader: map[ids.Shard]string{}, fit: map[ids.Shard][]string{}, load: loads{}, settled: true}
+	s := seating{
+		weight: map[ids.Shard]int{}, leader: v.Leading(), fit: map[ids.Shard][]string{},
+		led: map[string][]ids.Shard{}, load: loads{}, speed: map[string]Speed{}, unsettled: map[string]bool{},
+	}
+	for url, node := range v.Nodes {
+		s.speed[url] = node.Speed
+	}
+	catchingUp := v.catchingUp()
 	var leaving []ids.Shard
-	for _, shard := range sortedKeys(v.Members) {
-		url, _ := v.Leader(shard)
-		if url == "" {
-			continue
-		}
+	for shard, url := range s.leader {
 		r := v.Nodes[url].Hosted[shard]
-		s.shards, s.settled = append(s.shards, shard), s.settled && r.Settled
-		s.weight[shard], s.leader[shard], s.fit[shard] = max(r.Load, quietLoad), url, v.fitToLead(shard)
-		s.load[url] += s.weight[shard]
-		if len(v.fitterThan(shard, url)) > 0 {
+		s.weight[shard] = max(r.Load, quietLoad)
+		s.total += s.weight[shard]
+		s.busy = s.busy || r.Load > quietLoad
+		s.unsettled[url] = s.unsettled[url] || !r.Settled
+		s.seat(shard, url)
+		if v.MustHandOver(shard, url) {
 			leaving = append(leaving, shard)
-		} else if v.CatchingUp(shard) {
-			s.fit[shard] = nil
+		} else if !catchingUp[shard] {
+			s.fit[shard] = v.fitToLead(shard)
 		}
 	}
-	for _, shard := range leaving {
-		s.move(handover{shard, slices.MinFunc(v.fitterThan(shard, s.leader[shard]), s.load.compare)})
+	if !s.busy {
+		clear(s.unsettled)
 	}
-	slices.SortStableFunc(s.shards, func(a, b ids.Shard) int { return cmp.Compare(s.weight[a], s.weight[b]) })
+	// The heaviest has the first choice.
+	slices.SortFunc(leaving, func(a, b ids.Shard) int { return cmp.Or(cmp.Compare(s.weight[b], s.weight[a]), cmp.Compare(a, b)) })
+	for _, shard := range leaving {
+		heir := slices.MinFunc(v.fitterThan(shard, s.leader[shard]), s.compareHeirs)
+		s.move(handover{shard, heir})
+		s.unsettled[heir] = s.busy
+	}
 	return s
+}
+
+func (s seating) compareShards(a, b ids.Shard) int {
+	return cmp.Or(cmp.Compare(s.weight[a], s.weight[b]), cmp.Compare(a, b))
+}
+
+// compareHeirs prefers a node that is not on probation, and then the least loaded.
+func (s seating) compareHeirs(a, b string) int {
+	switch first, second := s.speed[a].OnProbation, s.speed[b].OnProbation; {
+	case first == second:
+		return s.load.compare(a, b)
+	case first:
+		return 1
+	default:
+		return -1
+	}
 }
 
 // CatchingUp reports whether a replica may be in a rebuild, which another leader
 // would have to begin again.
 func (v View) CatchingUp(shard ids.Shard) bool {
-	for url, node := range v.Nodes {
-		if r := node.Hosted[shard]; node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID {
+	for url := range v.Nodes {
+		if v.lagsOn(url, shard) {
 			return true
 		}
 	}
 	return false
+}
+
+// catchingUp is CatchingUp for all shards at once.
+func (v View) catchingUp() map[ids.Shard]bool {
+	shards := map[ids.Shard]bool{}
+	for url, node := range v.Nodes {
+		for shard, r := range node.Hosted {
+			if !r.Ready && v.lagsOn(url, shard) {
+				shards[shard] = true
+			}
+		}
+	}
+	return shards
+}
+
+func (v View) lagsOn(url string, shard ids.Shard) bool {
+	node := v.Nodes[url]
+	r := node.Hosted[shard]
+	return node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID
 }
 
 // fittest returns the ready voters, but for one, that have lately been impaired the
@@ -118,11 +167,22 @@ func (v View) fitToLead(shard ids.Shard) []string {
 
 // fitterThan returns the best of the voters that would do a better job than the leader.
 func (v View) fitterThan(shard ids.Shard, leader string) []string {
-	urls, impairment := v.fittest(shard, leader)
-	if impairment >= v.Fitness(leader).Lasting {
+	lasting := v.Fitness(leader).Lasting
+	if lasting == Unimpaired {
 		return nil
 	}
-	return urls
+	urls, impairment := v.fittest(shard, leader)
+	if impairment >= lasting {
+		return nil
+	}
+	if lasting > Slow {
+		return urls
+	}
+	node := v.Nodes[leader]
+	if r := node.Hosted[shard]; r.Load < IdleLoad || !r.Tenured {
+		return nil
+	}
+	return slices.DeleteFunc(urls, func(url string) bool { return !v.Nodes[url].Speed.outpaces(node.Speed) })
 }
 
 // MustHandOver reports whether a shard's leader is unfit, and a voter is fitter.
@@ -136,24 +196,24 @@ type handover struct {
 }
 
 func (s seating) move(h handover) {
-	s.load[s.leader[h.shard]] -= s.weight[h.shard]
-	s.load[h.to] += s.weight[h.shard]
-	s.leader[h.shard] = h.to
+	from := s.leader[h.shard]
+	s.load[from] -= s.weight[h.shard]
+	s.led[from] = slices.DeleteFunc(s.led[from], func(shard ids.Shard) bool { return shard == h.shard })
+	s.seat(h.shard, h.to)
 }
 
-// led returns a node's shards, the lightest first.
-func (s seating) led(url string) []ids.Shard {
-	return slices.DeleteFunc(slices.Clone(s.shards), func(shard ids.Shard) bool { return s.leader[shard] != url })
+func (s seating) seat(shard ids.Shard, url string) {
+	s.leader[shard] = url
+	s.load[url] += s.weight[shard]
+	at, _ := slices.BinarySearchFunc(s.led[url], shard, s.compareShards)
+	s.led[url] = slices.Insert(s.led[url], at, shard)
 }
 
 // movable leaves out a node's heaviest shard if that is hot: it would be the
 // slowest to recover from a move, and the others can make room for it.
 func (s seating) movable(url string) []ids.Shard {
-	led, total := s.led(url), 0
-	for _, weight := range s.weight {
-		total += weight
-	}
-	if n := len(led); n > 0 && 2*s.weight[led[n-1]]*len(s.shards) > 3*total {
+	led := s.led[url]
+	if n := len(led); n > 0 && 2*s.weight[led[n-1]]*len(s.leader) > 3*s.total {
 		return led[:n-1]
 	}
 	return led
@@ -162,6 +222,9 @@ func (s seating) movable(url string) []ids.Shard {
 // relief returns handovers that help the busiest node that can be helped.
 func (s seating) relief() []handover {
 	for _, busy := range slices.Backward(slices.SortedFunc(maps.Keys(s.load), s.load.compare)) {
+		if s.unsettled[busy] {
+			continue
+		}
 		if chain := s.chain(busy); len(chain) > 0 {
 			return chain
 		}
@@ -169,11 +232,17 @@ func (s seating) relief() []handover {
 	return nil
 }
 
+// worthMoving reports whether evening out two nodes is worth a cold cache. In a busy
+// cluster it is only if callers wait for the one, or the other is nearly unused.
+func (s seating) worthMoving(from, to string) bool {
+	return !s.busy || s.speed[from].Delay > noticeableDelay || 2*s.load[to]*len(s.speed) < s.total
+}
+
 // chain looks for the shortest chain of handovers that leaves every other node on it with
 // clearly less than the first has now. It returns the last handover first, so that a
 // node has made room before it is given more.
 func (s seating) chain(busy string) (chain []handover) {
-	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led(busy)))/margin
+	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led[busy]))/margin
 	via := map[string]ids.Shard{} // the shard that each node on a chain would take over
 	for queue := []string{busy}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
@@ -182,11 +251,11 @@ func (s seating) chain(busy string) (chain []handover) {
 				continue
 			}
 			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {
-				if _, seen := via[url]; seen || url == busy {
+				if _, seen := via[url]; seen || url == busy || s.unsettled[url] || !s.speed[url].mayRelieve(s.speed[busy]) {
 					continue
 				}
 				via[url], queue = shard, append(queue, url)
-				if s.load[url]+s.weight[shard] < limit {
+				if s.load[url]+s.weight[shard] < limit && s.worthMoving(busy, url) {
 					for ; url != busy; url = s.leader[via[url]] {
 						chain = append(chain, handover{via[url], url})
 					}
@@ -202,7 +271,7 @@ func (s seating) chain(busy string) (chain []handover) {
 // over to, or "".
 func (v View) Successor(shard ids.Shard, leader string) string {
 	if fit, _ := v.fittest(shard, leader); len(fit) > 0 {
-		return slices.MinFunc(fit, v.seating().load.compare)
+		return slices.MinFunc(fit, v.seating().compareHeirs)
 	}
 	var successor string
 	var best Position

@@ -12,7 +12,7 @@ import (
 )
 
 // seated returns a view with a shard for each "abc:7": its voters, the leader
-// first, and its load in MiB a second.
+// first, and its load in MiB a second. Callers notice the delay of every node.
 func seated(shards ...string) View {
 	v := View{map[string]Node{}, map[ids.Shard]Members{}}
 	for i, spec := range shards {
@@ -22,9 +22,9 @@ func seated(shards ...string) View {
 		v.Members[ids.Shard(i)] = Charter(strings.Split(voters, ""))
 		for id, url := range v.Members[ids.Shard(i)].Voters {
 			if !v.Nodes[url].Live {
-				v.Nodes[url] = Node{Live: true, Report: Report{Hosted: map[ids.Shard]Replica{}}}
+				v.Nodes[url] = Node{Live: true, Report: Report{Speed: Speed{Delay: noticeableDelay + 1}, Hosted: map[ids.Shard]Replica{}}}
 			}
-			v.Nodes[url].Hosted[ids.Shard(i)] = Replica{ID: id, State: Running, Ready: true, Term: 1, Leads: id == 1, Settled: true, Load: load << 20}
+			v.Nodes[url].Hosted[ids.Shard(i)] = Replica{ID: id, State: Running, Ready: true, Term: 1, Leads: id == 1, Settled: true, Tenured: true, Load: load << 20}
 		}
 	}
 	return v
@@ -55,12 +55,13 @@ func TestLeadersGoByLoad(t *testing.T) {
 	}
 }
 
-func TestBusyLeadersWaitForTheLastToSettle(t *testing.T) {
-	v := seated("ab:10", "ab:10", "c:10")
-	r := v.Nodes["c"].Hosted[2]
+func TestANodeWithAnUnsettledLeaderTakesPartInNoMove(t *testing.T) {
+	v := seated("ab:10", "ab:10", "ab:10", "b:1", "cd:10", "cd:10")
+	r := v.Nodes["b"].Hosted[3]
 	r.Settled = false
-	if v.Nodes["c"].Hosted[2] = r; planned(v) != "aac" {
-		t.Errorf("the leaders are to be %s", planned(v))
+	v.Nodes["b"].Hosted[3] = r
+	if got := planned(v); got != "aaabdc" {
+		t.Errorf("the leaders are to be %s", got)
 	}
 }
 

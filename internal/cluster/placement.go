@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -184,8 +185,15 @@ func (p planner) surplus(voters []string) string {
 // this were not a leader.
 func (p planner) bestMove() (move map[ids.Shard]Change) {
 	best := []int{0, 1, 1}
+	least := math.MaxInt
+	for _, url := range p.spares(Members{}) {
+		least = min(least, p.load[url])
+	}
 	for _, shard := range sortedKeys(p.Members) {
 		members := p.Members[shard]
+		if p.wellPlaced(members, least) {
+			continue
+		}
 		for _, spare := range p.spares(members) {
 			voters := append(slices.Collect(maps.Values(members.Voters)), spare)
 			p.load[spare]++
@@ -203,6 +211,13 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 	return move
 }
 
+// wellPlaced reports whether no move could spread a shard better, given the least
+// load of any spare. It saves a balanced cluster from trying every move.
+func (p planner) wellPlaced(members Members, least int) bool {
+	voters := slices.Collect(maps.Values(members.Voters))
+	return !slices.ContainsFunc(voters, func(url string) bool { return p.crowd(url, voters) > 1 || p.load[url]-1 > least })
+}
+
 // repair returns the next step towards the wanted number of voters that work
 // and are to stay.
 func (p planner) repair(shard ids.Shard) (Change, bool) {
@@ -215,8 +230,8 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 	if tooMany || len(working) >= fewestVoters && len(working) < len(members.Voters) {
 		return p.shrink(shard)
 	}
-	_, term := p.Leader(shard)
 	for _, id := range sortedKeys(members.Learners) {
+		_, term := p.Leader(shard)
 		url := members.Learners[id]
 		// It may have kept up with an earlier leader, and need a rebuild from this one.
 		if r := p.replica(shard, id, url); r.Ready && r.Log.Term >= term && r.Version == members.Version && !p.leaving(url) {
@@ -225,9 +240,11 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 			return Change{Remove, id, url}, true
 		}
 	}
-	staying, spares := slices.DeleteFunc(working, p.leaving), p.spares(members)
-	switch {
-	case len(staying) >= p.replicas || len(members.Learners) > 0:
+	staying := slices.DeleteFunc(working, p.leaving)
+	if len(staying) >= p.replicas || len(members.Learners) > 0 {
+		return Change{}, false
+	}
+	switch spares := p.spares(members); {
 	case len(spares) > 0:
 		spare := p.bestHome(spares, staying, p.load)
 		p.load[spare]++

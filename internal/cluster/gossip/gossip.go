@@ -230,10 +230,7 @@ func (p *Peers) Leader(shard ids.Shard) string { return (*p.leaders.Load())[shar
 func (p *Peers) hint() {
 	p.hinting.Lock()
 	defer p.hinting.Unlock()
-	view, leaders := p.View(), map[ids.Shard]string{}
-	for shard := range view.Members {
-		leaders[shard], _ = view.Leader(shard)
-	}
+	leaders := p.View().Leading()
 	p.leaders.Store(&leaders)
 }
 

@@ -95,6 +95,7 @@ type Engine struct {
 	mu      sync.Mutex
 	keepers map[ids.Shard]*keeper
 	fitness cluster.Fitness
+	speed   cluster.Speed
 }
 
 var _ engine.Engine = (*Engine)(nil)
@@ -157,6 +158,7 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	defer e.cache.Unref()
 	var workers sync.WaitGroup
 	workers.Go(func() { e.peers.Run(ctx) })
+	workers.Go(func() { e.measureSpeed(ctx) })
 	started := map[ids.Shard]bool{}
 	watched := time.Now()
 	for ctx.Err() == nil {
@@ -226,6 +228,7 @@ func (e *Engine) report() cluster.Report {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	report.Fitness = e.fitness
+	report.Speed = e.speed
 	for shard, k := range e.keepers {
 		if status := k.status(); status.ID != 0 {
 			report.Hosted[shard] = status

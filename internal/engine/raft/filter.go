@@ -8,6 +8,7 @@ import (
 	pb "github.com/lni/dragonboat/v4/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/delay"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
@@ -33,13 +34,18 @@ func (r *replica) allow(m *pb.Message) bool {
 	case pb.Replicate:
 		r.noteLeader(m)
 		r.leaderCommit.Store(m.Commit)
+		if m.From == r.id && len(m.Entries) > 0 {
+			r.progress(m.To).acks.Start(m.Entries[len(m.Entries)-1].Index, time.Now())
+		}
 		return m.From == r.id || len(m.Entries) == 0 || !r.backlog.full.Load()
 	case pb.Heartbeat:
 		r.noteLeader(m)
 		r.heardLeader.Store(true)
 	case pb.ReplicateResp:
 		if m.To == r.id && !m.Reject && m.LogIndex > 0 {
-			r.progress(m.From).acked.Store(m.LogIndex)
+			p := r.progress(m.From)
+			p.acked.Store(m.LogIndex)
+			p.acks.Done(m.LogIndex, time.Now())
 		}
 	case pb.HeartbeatResp:
 		// A follower that was away answers seconds of heartbeats at once, and for
@@ -93,6 +99,7 @@ func (r *replica) allowCandidate(m *pb.Message) bool {
 type progress struct {
 	answered atomic.Pointer[time.Time] // a heartbeat
 	acked    atomic.Uint64
+	acks     delay.Stopwatch
 }
 
 func (r *replica) progress(id uint64) *progress {

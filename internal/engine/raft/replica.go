@@ -66,6 +66,7 @@ type replica struct {
 	audit     audit
 	retention retention
 	meter     meter
+	changes   leaderChanges
 	backlog   backlog
 	hang      hang
 	lastFault error // inside Dragonboat, in any replica, when tend last looked
@@ -135,6 +136,9 @@ func (r *replica) stop() error {
 
 // LeaderUpdated implements raftio.IRaftEventListener.
 func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
+	if info.LeaderID != 0 {
+		r.changes.note(time.Now(), info.Term)
+	}
 	r.leader.Store(&info)
 	r.log.Leads.Store(info.LeaderID == r.id)
 	var news *newLeader
@@ -162,6 +166,7 @@ func wake(c chan struct{}) {
 func (r *replica) describe(status *cluster.Replica) {
 	if s := r.leading.Load(); s != nil && s.term >= status.Term {
 		status.Leads, status.Term, status.Settled = true, s.term, time.Since(s.began) > warmUp
+		status.Tenured = time.Since(s.began) > s.tenure
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung.Load()
 	status.Load = int(r.meter.rate.Load())

@@ -12,6 +12,7 @@ import (
 	sm "github.com/lni/dragonboat/v4/statemachine"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/delay"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
@@ -36,6 +37,8 @@ type shard struct {
 	session *client.Session
 
 	coldStart atomic.Uint64
+	commits   delay.Stopwatch
+	tenure    time.Duration // see cluster.Tenure
 
 	order  sync.Mutex // held to propose
 	buffer []byte     // Dragonboat copies what it is given
@@ -43,6 +46,7 @@ type shard struct {
 
 func newShard(ctx context.Context, r *replica, term uint64) *shard {
 	s := &shard{Reader: r.rows, r: r, term: term, began: time.Now(), session: r.host.GetNoOPSession(r.k.group())}
+	s.tenure = cluster.Tenure(r.changes.recent(s.began))
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
 }
@@ -88,8 +92,10 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	defer s.order.Unlock()
 	s.buffer = rows.AppendCommit(s.buffer[:0], guard, batch)
 	began, wait := time.Now(), s.propose(s.buffer)
+	s.commits.Start(guard.Seq, began)
 	return func() error {
 		_, err := wait(nil)
+		s.commits.Done(guard.Seq, time.Now())
 		s.r.k.e.strain.note(time.Since(began))
 		return err
 	}

@@ -60,13 +60,16 @@ func (st *steward) work(view cluster.View) {
 	if st.k.shard == 0 {
 		st.charter(s, view)
 	}
-	if time.Since(s.began) < settle || time.Since(st.planned) < planEvery {
+	if time.Since(s.began) < settle {
 		return
 	}
-	st.planned = time.Now()
 	if view.MustHandOver(st.k.shard, self) && st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why) {
 		return
 	}
+	if time.Since(st.planned) < planEvery {
+		return
+	}
+	st.planned = time.Now()
 	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
 	switch {
 	case changing && change.URL == self:
@@ -78,7 +81,8 @@ func (st *steward) work(view cluster.View) {
 			return
 		}
 	}
-	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
+	// A slow node must not wait here for a commit, when it could be handing over.
+	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample && !view.MustHandOver(st.k.shard, self) {
 		st.digested = time.Now()
 		_, _ = s.do(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // the next one makes up for it
 	}

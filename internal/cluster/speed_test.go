@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+func (v View) setSpeed(url string, speed Speed) {
+	node := v.Nodes[url]
+	node.Speed = speed
+	v.Nodes[url] = node
+}
+
+func TestLeadersGoBySpeed(t *testing.T) {
+	quick := Speed{Delay: 2 * ms}
+	waited := Speed{Delay: 6 * ms}
+	slow := Speed{Delay: 40 * ms, Slow: true}
+	recovered := Speed{Delay: 2 * ms, OnProbation: true}
+	for _, test := range []struct {
+		name, shards string
+		a, b, c      Speed
+		want         string
+	}{
+		{"a slow node sheds all at once", "abc:30 abc:10 abc:10", slow, quick, quick, "bcc"},
+		{"but not what nobody uses", "abc:10 abc:0", slow, quick, quick, "ba"},
+		{"nor to a node with no room", "ab:10 ac:10", slow, Speed{Delay: 25 * ms}, quick, "ac"},
+		{"a node on probation is the last resort", "abc:10 ab:10 c:50", slow, recovered, quick, "cbc"},
+		{"a slow node gets nothing for balance", "ab:10 ab:10 c:10", waited, slow, quick, "aac"},
+		{"nor does one on probation", "ab:10 ab:10 c:10", waited, recovered, quick, "aac"},
+		{"unless the other is far worse", "ab:10 ab:10 c:10", Speed{Delay: 9 * ms}, recovered, Speed{Delay: 9 * ms}, "bac"},
+		{"nothing moves while nobody waits", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", quick, quick, quick, "aaaabbc"},
+		{"and something does when callers wait", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", waited, quick, quick, "baaabbc"},
+		{"a nearly unused node is put to work", "ab:10 ab:10 c:10", quick, quick, quick, "bac"},
+	} {
+		v := seated(strings.Fields(test.shards)...)
+		v.setSpeed("a", test.a)
+		v.setSpeed("b", test.b)
+		v.setSpeed("c", test.c)
+		if got := planned(v); got != test.want {
+			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
+		}
+	}
+}
+
+func TestAShardThatKeepsMovingStaysOnASlowNode(t *testing.T) {
+	v := seated("ab:10")
+	v.setSpeed("a", Speed{Delay: 40 * ms, Slow: true})
+	r := v.Nodes["a"].Hosted[0]
+	r.Tenured = false
+	v.Nodes["a"].Hosted[0] = r
+	if got := planned(v); got != "a" {
+		t.Errorf("the leader is to be %s", got)
+	}
+}
+
+func TestASlowLeaderDoesNotMakeItsFollowersSlow(t *testing.T) {
+	v := seated("abc:10", "bca:10", "cab:10")
+	v.setSpeed("a", Speed{Delay: 40 * ms, Acks: map[string]time.Duration{"b": 42 * ms, "c": 42 * ms}})
+	v.setSpeed("b", Speed{Delay: 2 * ms, Acks: map[string]time.Duration{"a": 42 * ms, "c": 2 * ms}})
+	v.setSpeed("c", Speed{Delay: 2 * ms, Acks: map[string]time.Duration{"a": 42 * ms, "b": 2 * ms}})
+	for url := range v.Nodes {
+		if got := new(SpeedHistory).Observe(time.Now(), v, url, Speed{}); got.Slow != (url == "a") {
+			t.Errorf("%s has %+v", url, got)
+		}
+	}
+}
+
+func TestProbationDoubles(t *testing.T) {
+	v := seated("ab:10")
+	v.setSpeed("b", Speed{Delay: 2 * ms})
+	var history SpeedHistory
+	now := time.Now()
+	for _, want := range []time.Duration{firstProbation, 2 * firstProbation, 4 * firstProbation} {
+		history.Observe(now, v, "a", Speed{Own: 50 * ms})
+		began := now
+		for history.Observe(now, v, "a", Speed{}).OnProbation {
+			now = now.Add(time.Second)
+		}
+		if got := now.Sub(began); got != want {
+			t.Errorf("the probation took %v, want %v", got, want)
+		}
+	}
+}

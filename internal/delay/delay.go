@@ -1,0 +1,109 @@
+// Package delay measures how long work that goes on all the time keeps its callers
+// waiting, in a way that follows a lasting change within a second or two and
+// ignores a single stall. journal/slow-machines.md has the reasons.
+package delay
+
+import (
+	"sync"
+	"time"
+)
+
+// Period is how often a Stopwatch is read and an Average is fed.
+const Period = 250 * time.Millisecond
+
+// A round that has not ended after longest is counted, and no longer waited for.
+const longest = time.Second
+
+// Rounds sums up the rounds of work in one Period.
+type Rounds struct {
+	seconds float64
+	squares float64
+}
+
+// Add counts one round.
+func (r *Rounds) Add(took time.Duration) {
+	r.seconds += took.Seconds()
+	r.squares += took.Seconds() * took.Seconds()
+}
+
+// Merge counts the rounds of other too.
+func (r *Rounds) Merge(other Rounds) {
+	r.seconds += other.seconds
+	r.squares += other.squares
+}
+
+// Met returns the length of the round that a caller meets on average, or 0 if there
+// was none. More callers arrive during a long round than during a short one, so each
+// round is weighted by its length. A plain mean would hide one stall behind the
+// hundred quick rounds beside it.
+func (r Rounds) Met() time.Duration {
+	if r.seconds == 0 {
+		return 0
+	}
+	return time.Duration(r.squares / r.seconds * float64(time.Second))
+}
+
+// A Stopwatch times one round at a time, of work that is numbered in rising order.
+// Its zero value is ready, and it is safe for concurrent use.
+type Stopwatch struct {
+	mu      sync.Mutex
+	began   time.Time // zero unless a round is being timed
+	awaited uint64
+	rounds  Rounds
+}
+
+// Start begins to time the work with this number, unless earlier work is being timed.
+func (s *Stopwatch) Start(number uint64, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.began.IsZero() {
+		s.began = now
+		s.awaited = number
+	}
+}
+
+// Done notes that all work up to this number has ended.
+func (s *Stopwatch) Done(number uint64, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.began.IsZero() && number >= s.awaited {
+		s.rounds.Add(now.Sub(s.began))
+		s.began = time.Time{}
+	}
+}
+
+// Read returns the rounds since the last Read. They include the one that is under
+// way, because work that hangs would otherwise never count.
+func (s *Stopwatch) Read(now time.Time) Rounds {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rounds := s.rounds
+	s.rounds = Rounds{}
+	if !s.began.IsZero() {
+		waited := now.Sub(s.began)
+		rounds.Add(waited)
+		if waited > longest {
+			s.began = time.Time{}
+		}
+	}
+	return rounds
+}
+
+const (
+	// An Average moves this fraction of the way to each new value.
+	weight = 8
+	// A value counts as at most surprise times the average, or as that many
+	// times ordinary. So one stall raises the average little, however long it is.
+	surprise = 3
+	ordinary = 10 * time.Millisecond
+)
+
+// An Average is a moving average of delays. Its zero value is ready.
+type Average time.Duration
+
+// Next returns the average after one more Period. A period with no work counts as 0.
+func (a Average) Next(met time.Duration) Average {
+	old := time.Duration(a)
+	counted := min(met, surprise*max(old, ordinary))
+	return Average(old + (counted-old)/weight)
+}

@@ -1,0 +1,124 @@
+package raft
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/delay"
+)
+
+// measureSpeed keeps the node's cluster.Speed up to date until ctx ends.
+func (e *Engine) measureSpeed(ctx context.Context) {
+	ticker := time.NewTicker(delay.Period)
+	defer ticker.Stop()
+	var history cluster.SpeedHistory
+	var last cluster.Speed
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		view := e.peers.View()
+		speed := history.Observe(now, view, e.self.URL, e.measure(now, view, last))
+		e.mu.Lock()
+		e.speed = speed
+		e.mu.Unlock()
+		if speed.Slow != last.Slow {
+			e.opts.Log.Warn("this node's speed has changed", "slow", speed.Slow, "delay", speed.Delay, "own_commits", speed.Own)
+			e.peers.Announce()
+		}
+		last = speed
+	}
+}
+
+// measure reads the stopwatches of the shards that the node leads, and returns the next averages.
+func (e *Engine) measure(now time.Time, view cluster.View, last cluster.Speed) cluster.Speed {
+	acks := map[string]delay.Rounds{}
+	var own []time.Duration
+	for shard, status := range view.Nodes[e.self.URL].Hosted {
+		r := e.running(shard)
+		if r == nil {
+			continue
+		}
+		commits, followers := r.readStopwatches(now)
+		if !status.Leads || status.Load < cluster.IdleLoad {
+			continue
+		}
+		var quickest time.Duration
+		for url, rounds := range followers {
+			if met := rounds.Met(); met > 0 && (quickest == 0 || met < quickest) {
+				quickest = met
+			}
+			rounds.Merge(acks[url])
+			acks[url] = rounds
+		}
+		if commits.Met() > 0 {
+			own = append(own, max(0, commits.Met()-quickest))
+		}
+	}
+	// What slows only one of its shards is not the node's fault.
+	var least time.Duration
+	if len(own) > 0 {
+		least = slices.Min(own)
+	}
+	next := cluster.Speed{Own: time.Duration(delay.Average(last.Own).Next(least)), Acks: map[string]time.Duration{}}
+	for url, rounds := range acks {
+		if view.Nodes[url].Live {
+			// A new leader begins with what the follower knows about itself.
+			average, found := last.Acks[url]
+			if !found {
+				average = view.Nodes[url].Speed.Delay
+			}
+			next.Acks[url] = time.Duration(delay.Average(average).Next(rounds.Met()))
+		}
+	}
+	return next
+}
+
+// readStopwatches returns the rounds of the replica's commits, and of each voter's acknowledgements.
+func (r *replica) readStopwatches(now time.Time) (commits delay.Rounds, followers map[string]delay.Rounds) {
+	followers = map[string]delay.Rounds{}
+	for id, url := range r.k.members().Voters {
+		if id != r.id {
+			followers[url] = r.progress(id).acks.Read(now)
+		}
+	}
+	if s := r.leading.Load(); s != nil {
+		commits = s.commits.Read(now)
+	}
+	return commits, followers
+}
+
+// leaderChanges remembers when a replica saw its shard get a new leader.
+type leaderChanges struct {
+	mu    sync.Mutex
+	terms map[uint64]time.Time
+}
+
+func (c *leaderChanges) note(now time.Time, term uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.terms == nil {
+		c.terms = map[uint64]time.Time{}
+	}
+	c.forget(now)
+	c.terms[term] = now
+}
+
+// recent returns how many leaders the shard has had in the last cluster.TenureWindow.
+func (c *leaderChanges) recent(now time.Time) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forget(now)
+	return max(len(c.terms), 1)
+}
+
+func (c *leaderChanges) forget(now time.Time) {
+	maps.DeleteFunc(c.terms, func(_ uint64, at time.Time) bool { return now.Sub(at) > cluster.TenureWindow })
+}
