@@ -69,7 +69,7 @@ func TestASlowLeaderDoesNotMakeItsFollowersSlow(t *testing.T) {
 }
 
 func TestProbationDoubles(t *testing.T) {
-	v := seated("ab:10")
+	v := seated("ab:10", "ba:10")
 	v.setSpeed("b", Speed{Delay: 2 * ms})
 	var history SpeedHistory
 	now := time.Now()

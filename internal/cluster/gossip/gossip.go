@@ -23,10 +23,11 @@ import (
 const Path = "/cluster/report"
 
 const (
-	refresh  = 500 * time.Millisecond // a report is sent this often even if nothing changed
-	patience = 2 * time.Second        // a node that takes longer is silent
-	rest     = 20 * time.Millisecond  // between two requests, so that changes come in bunches
-	maxRest  = 200 * time.Millisecond // likewise, when they fail
+	refresh     = 500 * time.Millisecond // a report is sent this often even if nothing changed
+	patience    = 2 * time.Second        // a node that takes longer is silent
+	rest        = 20 * time.Millisecond  // between two requests, so that changes come in bunches
+	restPerPeer = 2 * time.Millisecond   // likewise, after news in a large cluster
+	maxRest     = 200 * time.Millisecond // likewise, when they fail
 )
 
 // Options configure Peers.
@@ -52,6 +53,7 @@ type Peers struct {
 	members map[ids.Shard]cluster.Members // replaced, never changed
 	orders  map[string]cluster.Order      // likewise
 	serial  uint64                        // names the state of our own report
+	roster  uint64                        // names the state of members, and of which peers are live
 	news    chan struct{}                 // closed when serial changes
 	changed chan struct{}                 // closed when the view does
 }
@@ -68,7 +70,10 @@ type peer struct {
 type message struct {
 	cluster.Report
 	Serial uint64
-	Live   []string
+	// Roster names the state of Live and Members. They are most of a message in a large
+	// cluster and seldom change, so they are left out for a caller that has them.
+	Roster uint64
+	Live   []string `json:",omitempty"`
 	// Missed has the silent nodes, and how much longer each stays known. A new
 	// node would else never hear of one that a forced start took off the lists.
 	Missed map[string]time.Duration `json:",omitempty"`
@@ -80,7 +85,7 @@ func Open(opts Options) (*Peers, error) {
 	p := &Peers{
 		opts: opts, peers: map[string]*peer{}, members: map[ids.Shard]cluster.Members{},
 		orders: map[string]cluster.Order{},
-		serial: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
+		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
 	}
 	p.leaders.Store(new(map[ids.Shard]string))
 	p.meet(opts.Seeds...)
@@ -147,6 +152,7 @@ func (p *Peers) learn(shard ids.Shard, members cluster.Members) {
 	if members.Supersedes(p.members[shard]) {
 		p.members = maps.Clone(p.members)
 		p.members[shard] = members
+		p.roster++
 		p.meet(slices.Collect(maps.Values(members.Voters))...)
 		p.meet(slices.Collect(maps.Values(members.Learners))...)
 		p.announce()
@@ -255,13 +261,21 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	p.mu.Unlock()
-	view := p.View()
-	m.Report = view.Nodes[p.opts.Self.URL].Report
-	for url, node := range view.Nodes {
-		if node.Live {
-			m.Live = append(m.Live, url)
+	// The lists are read second, so that they are no older than the replicas.
+	m.Report = p.opts.Report()
+	m.URL = p.opts.Self.URL
+	p.mu.Lock()
+	m.Roster = p.roster
+	if r.FormValue("roster") != strconv.FormatUint(p.roster, 10) {
+		m.Members = p.members
+		m.Live = []string{m.URL}
+		for url, peer := range p.peers {
+			if peer.node.Live {
+				m.Live = append(m.Live, url)
+			}
 		}
 	}
+	p.mu.Unlock()
 	Answer(w, m, nil)
 }
 
@@ -271,7 +285,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		var m message
 		asked := time.Now()
 		call, cancel := context.WithTimeout(ctx, patience)
-		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial), &m)
+		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial, "&roster=", last.Roster), &m)
 		cancel()
 		if err == nil && m.URL != url {
 			err = fmt.Errorf("it calls itself %s", m.URL)
@@ -280,17 +294,38 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
-			p.heard(m, asked, m.Serial != last.Serial)
-			last, pause = m, rest
+			// A leader's report changes without news if it hears of a higher term.
+			news := m.Serial != last.Serial || !maps.EqualFunc(m.Hosted, last.Hosted, sameLead)
+			p.heard(m, asked, news)
+			if news {
+				p.hint()
+			}
+			last, pause = m, p.restAfter(news)
 		case p.missed(url, err):
+			p.hint()
 			return
 		default:
+			if last.URL != "" {
+				p.hint()
+			}
 			last, pause = message{}, min(2*pause, maxRest)
 		}
-		p.hint()
 		time.Sleep(pause)
 	}
 }
+
+// restAfter bounds the rate of requests while all nodes have news, as they do in an
+// overload. Sixty that each asked the others fifty times a second never got out of it.
+func (p *Peers) restAfter(news bool) time.Duration {
+	if !news {
+		return rest
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(rest, time.Duration(len(p.peers))*restPerPeer)
+}
+
+func sameLead(a, b cluster.Replica) bool { return a.Leads == b.Leads && a.Term == b.Term }
 
 func (p *Peers) heard(m message, asked time.Time, news bool) {
 	p.mu.Lock()
@@ -298,8 +333,13 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 	peer := p.peers[m.URL]
 	if !peer.node.Live {
 		p.opts.Log.Info("node is up", "node", m.URL)
+		p.roster++
 	}
-	peer.node = cluster.Node{Report: m.Report, Asked: asked, Live: true}
+	report := m.Report
+	if len(m.Live) == 0 { // the roster was left out
+		report.Members = peer.node.Members
+	}
+	peer.node = cluster.Node{Report: report, Asked: asked, Live: true}
 	peer.silentSince, peer.forgetAt = time.Time{}, time.Time{}
 	for shard, members := range m.Members {
 		p.learn(shard, members)
@@ -327,6 +367,7 @@ func (p *Peers) missed(url string, err error) bool {
 	if peer.silentSince.IsZero() {
 		p.opts.Log.Warn("node is silent", "node", url, "error", err)
 		peer.node.Live, peer.silentSince = false, time.Now()
+		p.roster++
 		signal(&p.changed)
 	}
 	if peer.forgetAt.IsZero() {
