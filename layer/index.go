@@ -118,12 +118,12 @@ func (v *version) encode(b []byte) []byte {
 		length := (e.end - e.start) / BlockSize << 2
 		switch e.at {
 		case zeros:
-			b = appendNumber(b, length|extentZeros)
+			b = appendNumber(b, length+extentZeros)
 			continue
 		case next:
-			b = appendNumber(b, length|extentNext)
+			b = appendNumber(b, length+extentNext)
 		default:
-			b = appendNumber(b, length|extentAt)
+			b = appendNumber(b, length+extentAt)
 			b = appendNumber(b, e.at/BlockSize)
 		}
 		next = e.at + e.end - e.start

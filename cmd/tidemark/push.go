@@ -64,7 +64,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		snapshot, err := files.Push(ctx, host, o)
 		erase()
 		if errors.Is(err, api.SnapshotDeleted) {
-			err = fmt.Errorf("%w\nIf you hold its chain, give that hold or its layer as --parent.", err)
+			err = fmt.Errorf("%w; if you hold its chain, give that hold or its layer as --parent", err)
 		}
 		if hold != nil {
 			return errors.Join(err, r.publishedAndHeld(ctx, snapshot, hold))

@@ -27,14 +27,14 @@ const (
 	patience = time.Minute
 )
 
-// unusable says why FUSE cannot be used here. Main clears it if it can.
-var unusable = errors.New("the package's TestMain does not call agenttest.Main")
+// errUnusable says why FUSE cannot be used here. Main clears it if it can.
+var errUnusable = errors.New("the package's TestMain does not call agenttest.Main")
 
 // Main runs a package's tests again in a private mount namespace, so that no mount
 // outlives them. Call it from TestMain.
 func Main(m *testing.M) {
 	if os.Getenv(inNamespace) != "" {
-		unusable = tryMount()
+		errUnusable = tryMount()
 		os.Exit(m.Run())
 	}
 	runtime.LockOSThread() // the child dies with this thread
@@ -50,7 +50,7 @@ func Main(m *testing.M) {
 	}
 	err := cmd.Start()
 	if err != nil {
-		unusable = fmt.Errorf("cannot make a mount namespace: %w", err)
+		errUnusable = fmt.Errorf("cannot make a mount namespace: %w", err)
 		os.Exit(m.Run())
 	}
 	_ = cmd.Wait() // the exit code tells
@@ -73,8 +73,8 @@ func tryMount() error {
 // NeedFUSE skips a test where FUSE cannot be used.
 func NeedFUSE(t testing.TB) {
 	t.Helper()
-	if unusable != nil {
-		t.Skip("FUSE cannot be used here: ", unusable)
+	if errUnusable != nil {
+		t.Skip("FUSE cannot be used here: ", errUnusable)
 	}
 }
 
