@@ -141,7 +141,7 @@ func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file *os.
 	if err := file.Truncate(image.Size); err != nil {
 		return err
 	}
-	var writing sync.Mutex // the kernel would take writes in turn too, but spin while it waits
+	var writing sync.Mutex
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	for chunks, pieces := range reads(image) {
@@ -149,23 +149,61 @@ func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file *os.
 			break
 		}
 		group.Go(func() error {
-			return chain.Read(reading, chunks, func(c *layer.Chunk, data []byte) error {
-				writing.Lock()
-				defer writing.Unlock()
-				for _, p := range pieces[c] {
-					if _, err := file.WriteAt(data[p.Skip:][:p.Length], p.Offset); err != nil {
-						return err
-					}
-					advance(p.Length)
-				}
-				return nil
+			buffer := writeBuffers.Get().(*[writeSize]byte)
+			defer writeBuffers.Put(buffer)
+			out := joiningWriter{file: file, turn: &writing, pending: buffer[:0], advance: advance}
+			err := chain.Read(reading, chunks, func(c *layer.Chunk, data []byte) error {
+				return out.add(pieces[c], data)
 			})
+			if err != nil {
+				return err
+			}
+			return out.flush()
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return ctx.Err() // if it has ended, reads may have been left out
+}
+
+// writeSize is the most that one write to a file has. The kernel takes large writes faster.
+const writeSize = 2 * layer.MaxChunkSize
+
+var writeBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
+
+// A joiningWriter makes one write of pieces that follow each other in the file.
+type joiningWriter struct {
+	file    *os.File
+	turn    *sync.Mutex // the kernel would take writes in turn too, but spin while it waits
+	advance func(int64)
+	pending []byte
+	offset  int64 // of pending
+}
+
+// add takes the pieces of a chunk that has this data.
+func (w *joiningWriter) add(pieces []layer.Piece, data []byte) error {
+	for _, p := range pieces {
+		size := int64(len(w.pending))
+		if p.Offset != w.offset+size || size+p.Length > writeSize {
+			err := w.flush()
+			if err != nil {
+				return err
+			}
+			w.offset = p.Offset
+		}
+		w.pending = append(w.pending, data[p.Skip:][:p.Length]...)
+	}
+	return nil
+}
+
+func (w *joiningWriter) flush() error {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	n, err := w.file.WriteAt(w.pending, w.offset)
+	w.advance(int64(n))
+	w.pending = w.pending[:0]
+	return err
 }
 
 // A batch has the pieces of a part of a file, by their chunks.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -152,8 +153,11 @@ type buildJob struct {
 	Builder
 	object  *Object
 	index   *index
-	blocks  blockTable
 	workers []*worker
+
+	numbering  sync.Mutex
+	unnumbered []*share
+	blocks     blockTable
 }
 
 func (b Builder) begin(dataSize int64) *buildJob {
@@ -172,7 +176,8 @@ func (b Builder) begin(dataSize int64) *buildJob {
 		job.index.sealer = newSealer(job.object.Key)
 		job.index.ancestors = ancestors
 	}
-	job.blocks = blockTable{index: job.index, numbers: map[Sum]uint32{}}
+	// The workers wait for each other while the table grows, so it starts with room for up to 1 GiB.
+	job.blocks = blockTable{index: job.index, numbers: make(map[Sum]uint32, min(dataSize, 1<<30)/BlockSize)}
 	return job
 }
 
@@ -224,6 +229,7 @@ func (job *buildJob) pack(ctx context.Context, shares []*share) error {
 	if err != nil {
 		return err
 	}
+	job.unnumbered = shares
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range job.workers[:busy] {

@@ -14,6 +14,7 @@ type worker struct {
 	// The kernel takes the writes to one file one at a time, and slower than all cores compress.
 	spool
 	*workspace
+	shrank bool // the share's last chunk did
 }
 
 // A workspace is the memory that a worker uses for each share, so that it makes no garbage.
@@ -29,6 +30,7 @@ type workspace struct {
 type pendingBlock struct {
 	offset int64 // in the file
 	sum    Sum
+	isNew  bool // no earlier block of the layer has its sum
 	// copied, if set, says that the slots from this one on have the payload of an older chunk.
 	copied *copiedChunk
 }
@@ -53,19 +55,16 @@ func (w *worker) pack(ctx context.Context, s *share) error {
 	if err != nil {
 		return err
 	}
-	if s.previous != nil {
-		select {
-		case <-s.previous:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	w.job.numberInOrder(s, w)
+	select {
+	case err = <-s.numbered:
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	isNew, err := w.numberBlocks(s)
 	if err != nil {
 		return err
 	}
-	close(s.numbered)
-	w.dropDuplicates(s, isNew)
+	w.dropDuplicates(s)
 	if s.in.from != nil {
 		err = w.gather(ctx, s.in.from)
 		if err != nil {
@@ -165,22 +164,35 @@ func (w *worker) addZeros(in *Input, from, to int64) {
 	}
 }
 
-// numberBlocks adds the share's extents to its file, and says which of its
-// blocks the layer does not have yet. Only one worker at a time may call it.
-func (w *worker) numberBlocks(s *share) ([]bool, error) {
-	isNew := make([]bool, len(w.blocks))
+// numberInOrder has a share numbered once all before it have been, so that a layer
+// does not depend on how its workers were scheduled. The worker who ends a gap numbers
+// the shares that wait behind it too, which is much faster than waking each in turn.
+func (job *buildJob) numberInOrder(s *share, w *worker) {
+	job.numbering.Lock()
+	defer job.numbering.Unlock()
+	s.worker = w
+	for len(job.unnumbered) > 0 && job.unnumbered[0].worker != nil {
+		next := job.unnumbered[0]
+		job.unnumbered = job.unnumbered[1:]
+		next.numbered <- next.worker.numberBlocks(next)
+	}
+}
+
+// numberBlocks adds the share's extents to its file, and marks the blocks that the layer does not have yet.
+func (w *worker) numberBlocks(s *share) error {
 	for _, e := range w.changes {
 		if e.at != zeros {
-			number, fresh, err := w.job.blocks.number(w.blocks[e.at].sum, &w.spool)
+			block := &w.blocks[e.at]
+			number, isNew, err := w.job.blocks.number(block.sum, &w.spool)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			isNew[e.at] = fresh
+			block.isNew = isNew
 			e.at = number * BlockSize
 		}
 		s.version.extents = appendExtent(s.version.extents, e)
 	}
-	return isNew, nil
+	return nil
 }
 
 // appendExtent joins e to the last extent if it continues that one, both in the file and in the layer.
@@ -200,10 +212,10 @@ func appendExtent(extents []extent, e extent) []extent {
 	return extents
 }
 
-func (w *worker) dropDuplicates(s *share, isNew []bool) {
+func (w *worker) dropDuplicates(s *share) {
 	kept := 0
 	for i, b := range w.blocks {
-		if !isNew[i] {
+		if !b.isNew {
 			continue
 		}
 		if kept != i && s.in.from == nil {
@@ -218,6 +230,7 @@ func (w *worker) dropDuplicates(s *share, isNew []bool) {
 // writeChunks stores the blocks in the slots.
 func (w *worker) writeChunks(s *share) error {
 	w.stored = w.stored[:0]
+	w.shrank = false
 	for first := 0; first < len(w.blocks); {
 		c, payload := w.nextChunk(first)
 		blocks := w.blocks[first:][:c.Size/BlockSize]
@@ -253,11 +266,13 @@ func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
 		end++
 	}
 	data := w.data[first*BlockSize : end*BlockSize]
-	if !isNoise(data) {
+	// After a chunk that shrank, the next is likely to, and looking for noise would be wasted.
+	if w.shrank || !isNoise(data) {
 		w.packed = encoder().EncodeAll(data, w.packed[:0])
-		if len(w.packed) < len(data)-len(data)/32 {
-			return Chunk{Size: int32(len(data)), sum: SumOf(w.packed)}, w.packed
-		}
+		w.shrank = len(w.packed) < len(data)-len(data)/32
+	}
+	if w.shrank {
+		return Chunk{Size: int32(len(data)), sum: SumOf(w.packed)}, w.packed
 	}
 	sums := make([]byte, 0, MaxChunkSize/BlockSize*sumSize)
 	for _, b := range w.blocks[first:end] {

@@ -17,9 +17,8 @@ type share struct {
 	// empty if the input has no Base, or is not part of a merge.
 	baseSums, ownSums []Sum
 
-	// Shares take turns to number their blocks, so that a layer does not depend
-	// on how its workers were scheduled. The first share has no previous.
-	previous, numbered chan struct{}
+	worker   *worker    // set once it has found the changes
+	numbered chan error // gets the outcome of numberBlocks
 
 	chunks   []Chunk
 	segments []segment
@@ -28,15 +27,12 @@ type share struct {
 // split rounds a file's extents up to whole blocks, and deals them out.
 func split(in *Input, v *version) []*share {
 	var shares []*share
-	var previous chan struct{}
 	var room int64
 	for _, e := range in.Extents {
 		end := RoundUp(e.Offset + e.Length)
 		for from := e.Offset; from < end; {
 			if room == 0 {
-				s := &share{in: in, version: v, previous: previous, numbered: make(chan struct{})}
-				shares = append(shares, s)
-				previous = s.numbered
+				shares = append(shares, &share{in: in, version: v, numbered: make(chan error, 1)})
 				room = shareSize
 			}
 			next := Extent{Offset: from, Length: end - from, Zero: e.Zero}
