@@ -54,11 +54,11 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	f.streams.Lock()
 	defer f.streams.Unlock()
 	s, isNew := f.streams.follow(offset, length)
-	window := min(4*s.read, limit)
+	ahead := min(4*s.read, limit)
 	from := max(s.fetched, s.end)
-	to := s.end + window
-	// Waiting until a quarter of the window is due lets neighbours share a request.
-	if isNew || window <= 0 || to-from < window/4 {
+	to := s.end + ahead
+	// Waiting until a quarter of the distance is due lets neighbours share a request.
+	if isNew || ahead <= 0 || to-from < ahead/4 {
 		return
 	}
 	// Deep chains can take a whole chunk for each block, so the chunks' bytes are counted too.

@@ -4,17 +4,17 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
 )
 
-// The first request for a layer fetches all of it if it is small, and otherwise
-// its sums along with its index if those are few. Either costs less than a second request.
 const (
-	smallLayer = 256 << 10
-	fewSums    = 64 << 10
+	// A read that misses fetches the aligned window around it. That takes an eighth longer
+	// than fetching one chunk, and spared a real guest three requests in four.
+	window = 256 << 10
+	// A layer's sums are fetched along with its index, if they take no more than this.
+	fewSums = 64 << 10
 )
 
 // A Chain reads the files of a held chain through a Cache. It is safe for
@@ -103,25 +103,24 @@ func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) e
 
 // ReadVerified implements layer.RetryingSource.
 func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
-	w := want{object: &s.objects[i], span: span{offset, offset + int64(len(p))}, priority: needed}
-	if w.end == w.object.size {
-		s.widenFirstRequest(ctx, w)
-	}
-	return s.cache.persist(ctx, w, p, verify)
+	return s.cache.persist(ctx, s.want(i, span{offset, offset + int64(len(p))}, needed), p, verify)
 }
 
-// widenFirstRequest starts a larger request than w would, if w is for an index that the disk lacks.
-func (s *source) widenFirstRequest(ctx context.Context, w want) {
-	if !slices.ContainsFunc(s.cache.disk.read(w.object.id, w.span, nil), isMissing) {
-		return
+// want describes a wish for some bytes of layer i.
+func (s *source) want(i int, wanted span, priority Priority) want {
+	w := want{object: &s.objects[i], span: wanted, priority: priority, timeout: firstTimeout}
+	if priority != needed {
+		return w
 	}
-	sums, tail := layer.Sections(s.Chain()[w.object.place].Spec)
-	switch {
-	case w.end <= smallLayer:
-		w.start = 0
-	case sums <= fewSums:
-		w.start = min(w.start, w.end-tail-sums)
+	size := w.object.size
+	w.around = span{wanted.start / window * window, min(size, (wanted.end+window-1)/window*window)}
+	// The index of a small layer brings all of the layer with it. That of a large one brings no chunks.
+	if wanted.end == size && size > window {
+		w.around = wanted
+		sums, tail := layer.Sections(s.Chain()[i].Spec)
+		if sums <= fewSums {
+			w.around.start = min(wanted.start, size-tail-sums)
+		}
 	}
-	w.timeout = firstTimeout
-	_, _ = s.cache.fetcher.begin(ctx, w, nil) // the read that follows will meet the same error
+	return w
 }

@@ -31,6 +31,8 @@ type object struct {
 type want struct {
 	object *object
 	span
+	// around, if set, contains the span. A request that the span causes also takes what is missing of this beside it.
+	around   span
 	priority Priority
 	timeout  time.Duration // of the requests that it causes
 	// fresh refuses the bytes that are already here, because they have proved wrong.
@@ -144,47 +146,63 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	if w.priority != needed && !w.fresh {
 		marks = f.disk.read(w.object.id, w.span, p) // the wait may have been long
 	}
-	return f.claim(w, marks)
+	if w.around.size() == 0 || w.fresh {
+		return f.claim(w, w.firstPage(), marks)
+	}
+	wider := f.disk.read(w.object.id, w.around, nil)
+	copy(wider[w.firstPage()-w.around.firstPage():], marks) // which say what is in p
+	return f.claim(w, w.around.firstPage(), wider)
 }
 
 func isMissing(mark byte) bool { return mark != pageWritten }
 
-// claim finds or starts a fetch for each page that the disk lacks.
-func (f *fetcher) claim(w want, marks []byte) ([]*fetch, error) {
+// claim finds or starts a fetch for each wanted page that the disk lacks. The
+// marks are those of the pages from firstPage on, and may go beyond the wanted ones.
+func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ctx.Err() != nil {
 		return nil, fs.ErrClosed
 	}
-	usable := func(i int) *fetch {
-		found := f.pages[pageID{w.object.id, w.firstPage() + int64(i)}]
-		switch {
-		case found == nil:
-		case found.finished && (w.fresh || found.err != nil):
-			return nil
-		case !found.finished && w.alone && found.object != w.object:
-			return nil
-		}
-		return found
+	unclaimed := func(page int64) bool {
+		i := page - firstPage
+		return i >= 0 && i < int64(len(marks)) && isMissing(marks[i]) && f.find(w, page) == nil
 	}
 	var fetches []*fetch
-	for i := 0; i < len(marks); i++ {
-		if !isMissing(marks[i]) {
+	for page := w.firstPage(); page < w.firstPage()+w.pages(); page++ {
+		if !isMissing(marks[page-firstPage]) {
 			continue
 		}
-		found := usable(i)
-		if found == nil {
-			end := i + 1
-			for end < len(marks) && end-i < requestSize/pageSize && isMissing(marks[end]) && usable(end) == nil {
-				end++
+		if unclaimed(page) {
+			from := page
+			to := page + 1
+			for to-from < requestSize/pageSize && unclaimed(to) {
+				to++
 			}
-			found = f.start(w, w.firstPage()+int64(i), int64(end-i))
+			for to-from < requestSize/pageSize && unclaimed(from-1) {
+				from--
+			}
+			f.start(w, from, to-from)
 		}
+		found := f.find(w, page)
 		if len(fetches) == 0 || fetches[len(fetches)-1] != found {
 			fetches = append(fetches, found)
 		}
 	}
 	return fetches, nil
+}
+
+// find returns a fetch of a page that w can use, or nil. The caller holds the lock.
+func (f *fetcher) find(w want, page int64) *fetch {
+	found := f.pages[pageID{w.object.id, page}]
+	switch {
+	case found == nil:
+	case found.finished && (w.fresh || found.err != nil):
+		return nil
+	case !found.finished && w.alone && found.object != w.object:
+		return nil
+	}
+	return found
 }
 
 // start makes a request for some pages. The caller holds the lock.

@@ -56,7 +56,7 @@ func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
 		sums, tail := layer.Sections(l.Spec)
 		end := l.Spec.Size - tail
 		for at := end - sums; at < end; at += maxRun {
-			wants = append(wants, want{object: &c.objects[i], span: span{at, min(end, at+maxRun)}, priority: priority})
+			wants = append(wants, c.want(i, span{at, min(end, at+maxRun)}, priority))
 		}
 	}
 	return c.prefetch(ctx, wants)

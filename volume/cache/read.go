@@ -142,8 +142,7 @@ func (c *Chain) request(ctx context.Context, chunks []*layer.Chunk, priority Pri
 const maxRun = requestSize - 2*pageSize
 
 func (c *Chain) wantRun(run []*layer.Chunk, priority Priority) want {
-	stored := span{run[0].Offset, run[len(run)-1].End()}
-	return want{object: &c.objects[run[0].Layer()], span: stored, priority: priority, timeout: firstTimeout}
+	return c.want(run[0].Layer(), span{run[0].Offset, run[len(run)-1].End()}, priority)
 }
 
 // File returns a reader of the file of that name, or nil. Its reads end when ctx does.

@@ -180,7 +180,7 @@ func TestReadAhead(t *testing.T) {
 	}
 }
 
-func TestScatteredReadsFetchOnlyTheirChunksAndOnlyOnce(t *testing.T) {
+func TestScatteredReadsFetchOnlyTheirWindowsAndOnlyOnce(t *testing.T) {
 	s := newStore(t, 8*mib, 1)
 	s.roundTrips(t, func(t *testing.T) {
 		_, f := s.open(t, Options{})
@@ -192,8 +192,8 @@ func TestScatteredReadsFetchOnlyTheirChunksAndOnlyOnce(t *testing.T) {
 			readers.Wait()
 		}
 	})
-	if s.requests.Load() != 4 || s.fetched.Load() != 4*layer.ChunkSize {
-		t.Errorf("four chunks took %d requests and %d bytes", s.requests.Load(), s.fetched.Load())
+	if s.requests.Load() != 4 || s.fetched.Load() != 4*window {
+		t.Errorf("four windows took %d requests and %d bytes", s.requests.Load(), s.fetched.Load())
 	}
 }
 

@@ -23,7 +23,6 @@ var errOtherChain = errors.New("another chain's request failed")
 
 // persist gets the wanted bytes until verify accepts them. Both p and verify may be nil.
 func (c *Cache) persist(ctx context.Context, w want, p []byte, verify func() error) error {
-	w.timeout = firstTimeout
 	retries := retrier{options: &c.options}
 	for {
 		err := c.fetcher.get(ctx, w, p)
