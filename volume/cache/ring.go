@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/layer"
 )
@@ -24,7 +25,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // a file, and a guest's disk is too large to be kept decoded in the process's memory.
 //
 // The file has no name, so it goes with the process. Memory has a checksum of each
-// block, which catches both a faulty disk and a chunk that was overwritten meanwhile.
+// block, which catches a faulty disk. It is no guard against reading another chunk's
+// bytes, because a guest can give its blocks any checksum. So a chunk is listed only
+// once it is written, and a read counts only if the chunk still has its place afterwards.
 // A nil ring has nothing, and keeps nothing.
 type ring struct {
 	disk *disk
@@ -45,6 +48,9 @@ type ringChunk struct {
 	id     chunkID
 	offset int64
 	sums   []uint32 // of each block
+
+	written atomic.Bool // its write has ended, well or not
+	evicted atomic.Bool // its place may have been given to another
 }
 
 func newRing(d *disk) *ring {
@@ -72,7 +78,7 @@ func (r *ring) read(id chunkID, p []byte, skip int64) bool {
 		blocks = make([]byte, size)
 	}
 	_, err := r.file.ReadAt(blocks, chunk.offset+from)
-	if err != nil || !chunk.matches(blocks, from) {
+	if err != nil || chunk.evicted.Load() || !chunk.matches(blocks, from) {
 		r.forget(chunk)
 		return false
 	}
@@ -104,15 +110,18 @@ func (r *ring) add(id chunkID, data []byte) bool {
 	if !placed {
 		return false
 	}
+	defer chunk.written.Store(true)
 	_, err := r.file.WriteAt(data, chunk.offset)
 	if err != nil {
-		r.forget(chunk)
+		return false
 	}
-	return err == nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.chunks[id] = chunk
+	return true
 }
 
-// place gives a chunk the next place, and lists it. Until its bytes are written, a
-// reader finds that they do not match, and decodes the chunk for itself.
+// place gives a chunk the next place, and reports whether it could.
 func (r *ring) place(chunk *ringChunk, size int64) bool {
 	r.placing.Lock()
 	defer r.placing.Unlock()
@@ -123,33 +132,37 @@ func (r *ring) place(chunk *ringChunk, size int64) bool {
 		r.grow()
 	}
 	if r.next+size > r.size {
-		if size > r.size {
+		if size > r.size || !r.evict(r.size) {
 			return false
 		}
-		r.evict(r.size)
 		r.next = 0
 	}
-	r.evict(r.next + size)
+	if !r.evict(r.next + size) {
+		return false
+	}
 	chunk.offset = r.next
 	r.next += size
 	r.placed = append(r.placed, chunk)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.chunks[chunk.id] = chunk
 	return true
 }
 
 // evict forgets the chunks that begin between next and end, and any that the index has no room for.
-func (r *ring) evict(end int64) {
+// It fails if one of them is still being written, since that write could land on its successor.
+func (r *ring) evict(end int64) bool {
 	for len(r.placed) > 0 {
 		oldest := r.placed[0]
 		inTheWay := r.next <= oldest.offset && oldest.offset < end
 		if !inTheWay && len(r.placed) < maxRingChunks {
-			return
+			break
 		}
+		if !oldest.written.Load() {
+			return false
+		}
+		oldest.evicted.Store(true)
 		r.forget(oldest)
 		r.placed = r.placed[1:]
 	}
+	return true
 }
 
 func (r *ring) forget(chunk *ringChunk) {
