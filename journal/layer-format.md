@@ -1,5 +1,7 @@
 # The layer format
 
+This is the story of version 1. [Version 2](layer-format-2.md) has replaced it.
+
 ## The problem
 
 A checkpoint is several files, some of many gigabytes and mostly unchanged. A chain has at most 60 layers, a VM wants

@@ -1,5 +1,7 @@
 # Lazy restore
 
+The package `lazy`, of which this tells, has become [the host's cache](host-cache.md).
+
 ## The problem
 
 A VM must resume now, and its disk is in up to 60 objects, each a round trip away. A block that only the root has is a hole in the 59 layers above it, so a reader that walks down the chain asks 60 times in a row. We built that reader for comparison: with 20 ms added to each request it takes 1.4 s to the first block.
