@@ -72,8 +72,7 @@ type fetcher struct {
 	mu sync.Mutex
 	// pages has the fetches that are under way, and those in recent.
 	pages map[pageID]*fetch
-	// recent has the latest finished fetches, oldest first. They serve a reader who
-	// looked at the disk just too early, and all readers if the disk keeps nothing.
+	// recent has the latest finished fetches, oldest first. They serve the readers if the disk keeps nothing.
 	recent                   []*fetch
 	recentBytes, recentLimit int64
 	hedging                  hedging
@@ -212,34 +211,68 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	for page := range pages {
 		f.pages[pageID{w.object.id, firstPage + page}] = next
 	}
-	f.counts.Requests++
-	f.counts.FetchedBytes += next.size()
 	f.slots.add(slotsFor(next.span))
 	f.running.Go(func() {
 		defer f.slots.add(-slotsFor(next.span))
-		f.run(next, w.timeout)
+		f.run(next, w)
 	})
 	return next
 }
 
-func (f *fetcher) run(r *fetch, timeout time.Duration) {
+func (f *fetcher) run(r *fetch, w want) {
+	defer f.retire(r)
+	data := make([]byte, r.size())
+	// Another fetch may have come and gone since the reader looked at the disk. None can now.
+	lacking := r.span
+	if !w.fresh {
+		lacking = r.trim(f.disk.read(r.object.id, r.span, data))
+	}
+	if lacking.size() == 0 {
+		f.finish(r, data, nil)
+		return
+	}
+	part := data[lacking.start-r.start : lacking.end-r.start]
+	err := f.download(r.object, part, lacking.start, w.timeout)
+	f.finish(r, data, err)
+	// The readers have their bytes already, so a slow disk does not hold them up.
+	if err == nil {
+		f.disk.write(r.object.id, part, lacking.start)
+	}
+}
+
+// trim returns a span of whole pages without those at its ends that the disk has.
+func (s span) trim(marks []byte) span {
+	first := slices.IndexFunc(marks, isMissing)
+	if first < 0 {
+		return span{}
+	}
+	end := len(marks)
+	for !isMissing(marks[end-1]) {
+		end--
+	}
+	return span{s.start + int64(first)*pageSize, min(s.end, s.start+int64(end)*pageSize)}
+}
+
+func (f *fetcher) download(o *object, p []byte, offset int64, timeout time.Duration) error {
+	f.mu.Lock()
+	f.counts.Requests++
+	f.counts.FetchedBytes += int64(len(p))
+	f.mu.Unlock()
 	ctx, cancel := context.WithTimeout(f.ctx, timeout)
 	defer cancel()
-	data := make([]byte, r.size())
-	err := r.object.hold.ReadRange(ctx, r.object.place, data, r.start)
+	began := time.Now()
+	err := o.hold.ReadRange(ctx, o.place, p, offset)
 	switch {
 	case err == nil:
+		f.mu.Lock()
+		f.hedging.observe(int64(len(p)), time.Since(began))
+		f.mu.Unlock()
 	case f.ctx.Err() != nil:
 		err = fs.ErrClosed
 	case ctx.Err() != nil:
 		err = fmt.Errorf("%w: %v", errStalled, err)
 	}
-	f.finish(r, data, err)
-	// The readers have their bytes already, so a slow disk does not hold them up.
-	if err == nil {
-		f.disk.write(r.object.id, data, r.start)
-	}
-	f.retire(r)
+	return err
 }
 
 func (f *fetcher) finish(r *fetch, data []byte, err error) {
@@ -250,9 +283,6 @@ func (f *fetcher) finish(r *fetch, data []byte, err error) {
 	r.finished = true
 	r.hedges = nil
 	close(r.done)
-	if err == nil {
-		f.hedging.observe(r.size(), time.Since(r.started))
-	}
 }
 
 // retire keeps a fetch that succeeded among the recent ones.

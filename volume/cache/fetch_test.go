@@ -157,3 +157,22 @@ func TestTheEndOfOneHoldFailsNoReadOfAnother(t *testing.T) {
 		}
 	})
 }
+
+// A reader that is held up between looking at the disk and claiming pages has an old view of the disk.
+func TestPagesThatArriveAfterAReaderHasLookedAreNotFetchedAgain(t *testing.T) {
+	s := newStore(t, mib, 1)
+	c := newCache(t, t.TempDir(), Options{MemoryBytes: -1, NoHedging: true})
+	chain, err := c.OpenChain(t.Context(), s)
+	check(t, err)
+	w := chain.want(0, span{0, mib / 2}, Soon)
+	oldView := c.disk.read(w.object.id, w.span, nil)
+	check(t, s.read(t, chain.File(t.Context(), "disk"), 0, block))
+	c.waitUntilIdle()
+	s.fetched.Store(0)
+	_, err = c.fetcher.claim(w, 0, oldView)
+	check(t, err)
+	c.waitUntilIdle()
+	if s.fetched.Load() != mib/2-window {
+		t.Errorf("it fetched %d bytes", s.fetched.Load())
+	}
+}
