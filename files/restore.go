@@ -56,18 +56,22 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 		total += dataIn(m.Pieces(0, m.Size))
 	}
 	advance := o.Progress.begin("restore", total)
-	var staged []string
-	for _, m := range images {
-		file, err := os.CreateTemp(dir, ".tidemark-*")
-		if err != nil {
-			return nil, err
+	staged := make([]string, len(images))
+	defer func() {
+		for _, path := range staged {
+			_ = os.Remove(path) // it is gone if it was renamed
 		}
-		defer os.Remove(file.Name())
-		staged = append(staged, file.Name())
-		err = synced(file, func() error { return fill(ctx, chain, m, file, advance) })
-		if err = errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("restoring %s: %w", m.Name, err)
-		}
+	}()
+	group, filling := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFiles)
+	for i, m := range images {
+		group.Go(func() (err error) {
+			staged[i], err = stage(filling, chain, m, dir, advance)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	for i, m := range images {
 		if err := os.Rename(staged[i], filepath.Join(dir, m.Name)); err != nil {
@@ -75,6 +79,20 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 		}
 	}
 	return images, dirs.Sync(dir)
+}
+
+// stage writes an image to a temporary file in dir. It returns that file's path even with an error.
+func stage(ctx context.Context, chain *layer.Chain, image *layer.Image, dir string, advance func(int64)) (string, error) {
+	file, err := os.CreateTemp(dir, ".tidemark-*")
+	if err != nil {
+		return "", err
+	}
+	err = synced(file, func() error { return fill(ctx, chain, image, file, advance) })
+	err = errors.Join(err, file.Close())
+	if err != nil {
+		err = fmt.Errorf("restoring %s: %w", image.Name, err)
+	}
+	return file.Name(), err
 }
 
 func choose(chain *layer.Chain, names []string) (images []*layer.Image, err error) {
@@ -128,7 +146,9 @@ func dataIn(pieces iter.Seq[layer.Piece]) (n int64) {
 }
 
 const (
-	// parallelReads times layer.MaxRead is the memory that a restore needs for data.
+	// parallelFiles are restored at once, because each takes only one write at a time.
+	parallelFiles = 2
+	// parallelReads times layer.MaxRead is the memory that each of them needs for data.
 	parallelReads = 16
 	// chunksPerRead keeps all cores busy when chunks are small but decode to much.
 	chunksPerRead = 256

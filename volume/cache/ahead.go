@@ -27,11 +27,12 @@ type streams struct {
 const disorder = 8
 
 // follow moves the stream that a read belongs to, or a new one, to the front.
-func (s *streams) follow(offset, length int64) (_ *stream, isNew bool) {
+// It also reports whether the read has taken an old stream further.
+func (s *streams) follow(offset, length int64) (_ *stream, advanced bool) {
 	i := slices.IndexFunc(s.recent[:], func(r stream) bool {
 		return r.read > 0 && max(offset-r.end, r.end-offset) <= disorder*min(length, r.read)
 	})
-	isNew = i < 0
+	isNew := i < 0
 	if isNew {
 		i = len(s.recent) - 1
 		s.recent[i] = stream{end: offset}
@@ -41,7 +42,7 @@ func (s *streams) follow(offset, length int64) (_ *stream, isNew bool) {
 	// Reading the same bytes again, as forks do, takes a stream no further.
 	end := max(r.end, offset+length)
 	s.recent[0] = stream{r.read + end - r.end, end, r.fetched}
-	return &s.recent[0], isNew
+	return &s.recent[0], !isNew && end > r.end
 }
 
 // maxReadingAhead is how many read-aheads a Cache has under way at most.
@@ -53,12 +54,12 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	limit := c.cache.options.ReadAhead
 	f.streams.Lock()
 	defer f.streams.Unlock()
-	s, isNew := f.streams.follow(offset, length)
+	s, advanced := f.streams.follow(offset, length)
 	ahead := min(4*s.read, limit)
 	from := max(s.fetched, s.end)
 	to := s.end + ahead
 	// Waiting until a quarter of the distance is due lets neighbours share a request.
-	if isNew || ahead <= 0 || to-from < ahead/4 {
+	if !advanced || ahead <= 0 || to-from < ahead/4 {
 		return
 	}
 	// Deep chains can take a whole chunk for each block, so the chunks' bytes are counted too.
