@@ -17,8 +17,8 @@ for each connection's writes, 64 KiB for its reads, and generated clients of thr
 
 A host calls a leader directly if it is one of its ten, or if it has had fifty calls for that node within a second. One of the ten
 relays the rest. So nothing is relayed in a cluster of up to ten nodes, and 20,000 hosts put about 3,300 connections on each
-of sixty. That figure is arithmetic, which a test checks on the router alone; it was not measured on sixty machines. There, five calls
-in six take a hop, and what that costs was not measured either. The leader gains from it, since relayed calls arrive in batches.
+of sixty. That figure is arithmetic. With thirty nodes on one machine, 300 clients at 1,000 references a second had 3,073 connections, 82 to 119 on a node (039ccb0).
+With sixty nodes, five calls in six take a hop, and what that costs was not measured. The leader gains from it, since relayed calls arrive in batches.
 
 A host keeps its relay until a call through it takes over 30 ms, and then takes the next. So a slow machine costs each host about one slow call.
 
