@@ -1,5 +1,7 @@
 # The stall when a machine dies
 
+The timeouts below have since given way to [a detector of our own](failure-detector.md).
+
 ## The problem
 
 At 503ccc3 the slowest pin took 1.04 s when a machine was killed, 1.36 s when it was frozen and 1.18 s when it was

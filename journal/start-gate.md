@@ -145,4 +145,4 @@ share two replicas, so one that forgets does no harm. It takes two to three. `Te
 welcomes, and if it does so twice.
 
 A restarted replica still changes its shard's leader. The model shows no need for that but Dragonboat's, so it might be spared when its log
-has all that the leader remembers. Not tried.
+has all that the leader remembers. That is now done with [a mark on tmpfs](restart-marks.md), unless the machine has rebooted.

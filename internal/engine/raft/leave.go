@@ -14,6 +14,7 @@ const (
 	// for them to take over its shards.
 	leavePatience    = 800 * time.Millisecond
 	handOverPatience = 800 * time.Millisecond
+	handOverStep     = 25 * time.Millisecond
 	// It then relays calls for a moment, which tells its callers of the new leaders.
 	linger = 100 * time.Millisecond
 )
@@ -32,30 +33,38 @@ func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 
 // handOverAll gives away the shards that can go on without this node. The others
 // stay, because a new leader would grant again after their final ownership record.
+//
+// They go one at a time, so that each choice of a successor sees the earlier ones and
+// they do not all go to the same node. When half of the time is up, the rest go at once.
 func (e *Engine) handOverAll(ctx context.Context, lost []ids.Shard) {
 	ctx, cancel := context.WithTimeout(ctx, handOverPatience)
 	defer cancel()
-	if !e.resignAll(lost) {
+	began := time.Now()
+	if !e.resign(1, lost) {
 		return
 	}
-	for clock.Sleep(ctx, 10*time.Millisecond) && e.resignAll(lost) {
+	for limit := 1; clock.Sleep(ctx, handOverStep) && e.resign(limit, lost); {
+		if time.Since(began) > handOverPatience/2 {
+			limit = ids.MaxShards
+		}
 	}
 	clock.Sleep(ctx, linger)
 }
 
-// resignAll asks this node's leaders to step down, and reports whether any has a successor.
-func (e *Engine) resignAll(except []ids.Shard) (asked bool) {
+// resign asks up to limit of this node's leaders to step down, and reports whether any has a successor.
+func (e *Engine) resign(limit int, except []ids.Shard) bool {
 	view := e.peers.View()
+	asked := 0
 	for shard, status := range view.Nodes[e.self.URL].Hosted {
 		r := e.running(shard)
-		if r == nil || !status.Leads || slices.Contains(except, shard) {
+		if r == nil || !status.Leads || slices.Contains(except, shard) || asked == limit {
 			continue
 		}
 		if to := view.Successor(shard, e.self.URL); to != "" && !view.Nodes[to].Stopping {
 			r.resign.Store(status.Term)
 			r.nudge()
-			asked = true
+			asked++
 		}
 	}
-	return asked
+	return asked > 0
 }
