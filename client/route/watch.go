@@ -25,6 +25,8 @@ const (
 	// A node is frozen when it has said nothing for this long since a probe,
 	// while another node has.
 	frozenAfter = 600 * time.Millisecond
+	// One that only relays a call is left much sooner, since any other can do that.
+	relayFrozenAfter = 80 * time.Millisecond
 	// A long call would lose minutes of work, so its node may be silent for this long.
 	goneAfter = 10 * time.Second
 	// With no evidence, an attempt gets this long. The next gets twice as long.
@@ -91,7 +93,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			}
 		// The others must have answered late in the silence. If this process
 		// was the one that stood still, they have not.
-		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > frozenAfter:
+		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > a.allowedSilence():
 			n.down = true
 			a.cancel(errFrozen)
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
@@ -101,6 +103,13 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		}
 	}
 	return stalled, waited
+}
+
+func (a *attempt) allowedSilence() time.Duration {
+	if a.leader != nil && a.leader != a.node {
+		return relayFrozenAfter
+	}
+	return frozenAfter
 }
 
 func probeGap(trouble time.Duration) time.Duration { return min(trouble/probeSlowdown, probeRarely) }
