@@ -66,3 +66,22 @@ func TestASlowRelayIsLeft(t *testing.T) {
 		t.Error("it still relays")
 	}
 }
+
+func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
+	r := routerOf(60)
+	silent, answering := r.nodes[0], r.nodes[1]
+	began := time.Now()
+	now := began.Add(frozenAfter / 2)
+	silent.probing = true
+	silent.probed = began.Add(probeAfter)
+	answering.heard = now
+	for leader, want := range map[*node]error{silent: nil, r.nodes[59]: errFrozen} {
+		var cut error
+		r.leaders = map[int]*node{0: leader}
+		r.waiting.Init().PushBack(&attempt{node: silent, leader: leader, started: began, patience: firstPatience, cancel: func(err error) { cut = err }})
+		r.inspect(now)
+		if cut != want {
+			t.Errorf("an attempt was cut short by %v, want %v", cut, want)
+		}
+	}
+}
