@@ -168,7 +168,7 @@ def configure(nodes, settings):
         with open(path, "w") as file:
             file.write(text)
         node.start()
-    time.sleep(20)  # for new replicas
+    time.sleep(14)  # for new replicas
 
 
 def run_faults(args, directory, nodes):
