@@ -3,6 +3,7 @@ package agent
 import (
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
@@ -13,8 +14,8 @@ import (
 func (a *agent) newPrefetcher() *resume.Prefetcher {
 	device := sync.OnceValues(a.mountDevice)
 	return resume.New(resume.Options{
-		Push: func(image *volume.Image, offset int64, data []byte) error {
-			return a.fs.Push(image, offset, data)
+		Push: func(image *volume.Image, runs []fusedev.Pages) error {
+			return a.fs.Push(image, runs)
 		},
 		Touched: func(pid int, image *volume.Image) ([]uint32, error) {
 			mount, err := device()

@@ -177,7 +177,11 @@ func (d *disk) write(id objectID, p []byte, offset int64) {
 }
 
 func (d *disk) writeSegment(path string, part span, p []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	// O_CREATE locks the whole directory, even if the file exists.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
 	if err != nil {
 		return err
 	}

@@ -86,20 +86,33 @@ func keepOnly(device int) error {
 	return nil
 }
 
-// Push stores data at an offset of a file's cached pages. The kernel takes pages
+// Pages are some whole pages of a file, which follow one another.
+type Pages struct {
+	Offset int64
+	Data   []byte
+}
+
+// Push stores runs of pages among a file's cached pages. The kernel takes pages
 // only for a file that it has looked up, so path must be a name of the node.
 // The caller must hold no lock that a read of the file needs.
-func (p *Pusher) Push(node uint64, path string, offset int64, data []byte) error {
+func (p *Pusher) Push(node uint64, path string, runs ...Pages) error {
 	done := make(chan error, 1)
-	p.jobs <- func() {
-		err := p.store(node, offset, data)
+	p.jobs <- func() { done <- p.storeAll(node, path, runs) }
+	return <-done
+}
+
+func (p *Pusher) storeAll(node uint64, path string, runs []Pages) error {
+	for _, run := range runs {
+		err := p.store(node, run.Offset, run.Data)
 		if errors.Is(err, unix.ENOENT) {
 			_ = unix.Access(path, unix.F_OK) // if it fails, so does the next line
-			err = p.store(node, offset, data)
+			err = p.store(node, run.Offset, run.Data)
 		}
-		done <- err
+		if err != nil {
+			return err
+		}
 	}
-	return <-done
+	return nil
 }
 
 func (p *Pusher) store(node uint64, offset int64, data []byte) error {

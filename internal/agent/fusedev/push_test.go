@@ -76,7 +76,7 @@ func runStuckServer(dir string) {
 	}
 	<-reading
 	time.AfterFunc(200*time.Millisecond, func() { fmt.Println(server.Resends()) })
-	panic(fmt.Sprint("the push did not wait for the read: ", pusher.Push(fileNode, "", 0, []byte(content))))
+	panic(fmt.Sprint("the push did not wait for the read: ", pusher.Push(fileNode, "", fusedev.Pages{Data: []byte(content)})))
 }
 
 func TestAServerThatIsKilledInAPushKeepsNoLock(t *testing.T) {

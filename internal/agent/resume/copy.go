@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -86,7 +87,7 @@ func (m *memory) pushCopied(ctx context.Context, pages []uint32, extent layer.Ex
 		for end < len(pages) && pages[end] == pages[end-1]+1 && isRight(end) {
 			end++
 		}
-		err = m.push(int64(pages[i])*pageSize, data[i*pageSize:end*pageSize])
+		err = m.o.Push(m.image, []fusedev.Pages{{Offset: int64(pages[i]) * pageSize, Data: data[i*pageSize : end*pageSize]}})
 		i = end
 	}
 	return stale, err

@@ -1,8 +1,6 @@
 package resume
 
 import (
-	"sync"
-
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -34,7 +32,15 @@ func (r region) extent() layer.Extent {
 func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	m := p.readable(image)
 	r := region{file, offset / regionSize}
-	if m == nil || m.chain.Layers().Image(file) == nil || !m.claim(r) {
+	if m == nil || m.chain.Layers().Image(file) == nil {
+		return
+	}
+	// A VM that has overtaken its working set must not put guesses in front of that.
+	if file == image.Name() && m.isLoading() {
+		return
+	}
+	isFirst := m.claim(r)
+	if !isFirst {
 		return
 	}
 	p.follow(func() {
@@ -96,23 +102,21 @@ func (m *memory) pushAround(offset int64) error {
 		return nil
 	}
 	defer m.pushing.Delete(n)
-	buffer := buffers.Get().(*[layer.MaxChunkSize]byte)
-	defer buffers.Put(buffer)
-	for piece := range m.file().Pieces(near.Offset, near.Length) {
-		isTheFault := piece.Offset == offset && piece.Length == pageSize
-		if piece.Chunk != n.chunk || isTheFault {
-			continue
-		}
-		data := buffer[:piece.Length]
-		_, err := m.image.ReadAt(m.ctx, data, piece.Offset)
-		if err == nil {
-			err = m.push(piece.Offset, data)
-		}
-		if err != nil {
-			return err
-		}
+	read := func(p []byte, offset int64) error {
+		_, err := m.image.ReadAt(m.ctx, p, offset)
+		return err
 	}
-	return nil
+	return m.pushBatch(func(b *batch) error {
+		for piece := range m.file().Pieces(near.Offset, near.Length) {
+			isTheFault := piece.Offset == offset && piece.Length == pageSize
+			if piece.Chunk != n.chunk || isTheFault {
+				continue
+			}
+			err := b.add(piece.Offset, piece.Length, read)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
-
-var buffers = sync.Pool{New: func() any { return new([layer.MaxChunkSize]byte) }}

@@ -3,6 +3,7 @@ package resume
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -15,6 +16,8 @@ const (
 	// fillStep is how much of a file the fill asks for at a time, and fillSteps how many such steps it has under way.
 	fillStep  = 16 << 20
 	fillSteps = 4
+	// maxPostponement is how long a fill gives way to a busy host. One that is always busy still gets filled.
+	maxPostponement = 15 * time.Second
 )
 
 // burstSeconds is for how long an idle host saves up its budget, so that a lone resume fills at full speed.
@@ -53,8 +56,10 @@ func (m *memory) fill() {
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(fillSteps)
 	left := m.o.FillLimit
+	deadline := time.Now().Add(maxPostponement)
 	for step := range slices.Chunk(m.fillOrder(), int(fillStep/regionSize)) {
 		m.stages.yield(ctx, fillStage)
+		m.cores.await(ctx, deadline)
 		missing := m.chain.Missing(name, step)
 		left -= missing
 		if left < 0 || ctx.Err() != nil || m.budget.spend(ctx, missing) != nil {

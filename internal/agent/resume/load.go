@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ const (
 	streams = 128
 )
 
-// pushedStages is how many stages are pushed into the page cache. The others are only fetched.
+// pushedStages is how many stages are always pushed into the page cache. A busy host only fetches the others.
 const pushedStages = 2
 
 // open opens the chain, and reads the working set's list.
@@ -74,6 +73,12 @@ func (m *memory) beginLoad() bool {
 	return true
 }
 
+func (m *memory) isLoading() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.loading
+}
+
 func (m *memory) endLoad() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -104,7 +109,7 @@ func (m *memory) loadStage(stage, start, end int) error {
 	leave := m.stages.enter(stage)
 	defer leave()
 	m.stages.yield(m.ctx, stage)
-	if stage >= pushedStages {
+	if stage >= pushedStages && m.cores.isBusy() {
 		return m.chain.Prefetch(m.ctx, m.image.Name(), runsOf(m.set[start:end]), cache.Soon)
 	}
 	pages, err := m.loadCopy(start, end)
@@ -114,7 +119,9 @@ func (m *memory) loadStage(stage, start, end int) error {
 	plan := m.plan(pages)
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(streams)
-	group.Go(func() error { return m.pushZeros(plan.zeros) })
+	group.Go(func() error {
+		return m.pushBatch(func(b *batch) error { return addPieces(b, plan.zeros, nil) })
+	})
 	for _, run := range plan.runs() {
 		group.Go(func() error { return m.loadRun(ctx, plan, run) })
 	}
@@ -184,41 +191,27 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 	defer giveBack()
 	timer := time.AfterFunc(maxYield, giveBack)
 	defer timer.Stop()
-	return m.chain.Layers().Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
-		for _, piece := range p.pieces[chunk] {
-			err := m.push(piece.Offset, data[piece.Skip:][:piece.Length])
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+	return m.pushBatch(func(b *batch) error {
+		return m.chain.Layers().Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
+			return addPieces(b, p.pieces[chunk], data)
+		})
 	})
 }
 
-var (
-	zeros        [256 << 10]byte
-	hostPageSize = int64(os.Getpagesize())
-)
-
-func (m *memory) pushZeros(pieces []layer.Piece) error {
+// addPieces adds some pieces of one chunk to a batch. If the chunk's data is nil, they are zeros.
+func addPieces(b *batch, pieces []layer.Piece, data []byte) error {
 	for _, piece := range pieces {
-		for done := int64(0); done < piece.Length; done += int64(len(zeros)) {
-			err := m.push(piece.Offset+done, zeros[:min(int64(len(zeros)), piece.Length-done)])
-			if err != nil {
-				return err
+		err := b.add(piece.Offset, piece.Length, func(p []byte, offset int64) error {
+			if data == nil {
+				clear(p)
+			} else {
+				copy(p, data[piece.Skip+offset-piece.Offset:])
 			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// push pushes the whole pages among some bytes. Where a file was once cut within a
-// page, that page comes from two pieces, and is left to a fault.
-func (m *memory) push(offset int64, data []byte) error {
-	start := (offset + hostPageSize - 1) / hostPageSize * hostPageSize
-	end := (offset + int64(len(data))) / hostPageSize * hostPageSize
-	if start >= end {
-		return nil
-	}
-	return m.o.Push(m.image, start, data[start-offset:end-offset])
 }

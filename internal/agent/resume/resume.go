@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -24,7 +25,7 @@ const reloadAfter = 10 * time.Second
 // Options configure a Prefetcher.
 type Options struct {
 	// Push puts whole pages of a memory file into the kernel's page cache.
-	Push func(image *volume.Image, offset int64, data []byte) error
+	Push func(image *volume.Image, runs []fusedev.Pages) error
 	// Touched returns the pages of a memory file that are in a process's page tables.
 	// It fails if the process does not map the file.
 	Touched func(pid int, image *volume.Image) ([]uint32, error)
@@ -42,6 +43,7 @@ type Prefetcher struct {
 	o      Options
 	stages *stages
 	budget *budget
+	cores  *idleMeter
 	// These have an element for each goroutine that is decoding a working set, and
 	// for each that is following up a fault.
 	decoding, following chan struct{}
@@ -79,6 +81,7 @@ func New(o Options) *Prefetcher {
 		o:         o,
 		stages:    newStages(),
 		budget:    newBudget(o.FillRate),
+		cores:     &idleMeter{read: readCores},
 		decoding:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
@@ -100,6 +103,7 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 		return
 	}
 	go func() {
+		p.cores.isBusy() // so that the next answer is about the time since now
 		if isNew {
 			m.open()
 		}

@@ -120,12 +120,14 @@ func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int
 // Push puts whole pages of an image into the kernel's page cache, so that VMs do
 // not fault on them. The data must be the image's own bytes. The caller must hold
 // no lock that a read of the image needs.
-func (fs *FS) Push(content *volume.Image, offset int64, data []byte) error {
+func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	page := int64(os.Getpagesize())
-	end := offset + int64(len(data))
-	// The kernel would grow the file to fit a push, and zero the rest of a partial page.
-	if offset < 0 || offset%page != 0 || end > content.Size() || end%page != 0 && end != content.Size() {
-		return fmt.Errorf("bytes %d to %d are not whole pages of a memory file of %d bytes", offset, end, content.Size())
+	for _, run := range runs {
+		end := run.Offset + int64(len(run.Data))
+		// The kernel would grow the file to fit a push, and zero the rest of a partial page.
+		if run.Offset < 0 || run.Offset%page != 0 || end > content.Size() || end%page != 0 && end != content.Size() {
+			return fmt.Errorf("bytes %d to %d are not whole pages of a memory file of %d bytes", run.Offset, end, content.Size())
+		}
 	}
 	i, exists := fs.node(nodeID(content.ID(), "")).(*image)
 	if !exists {
@@ -138,5 +140,5 @@ func (fs *FS) Push(content *volume.Image, offset int64, data []byte) error {
 		path = i.paths[0]
 	}
 	fs.mu.Unlock()
-	return fs.o.Pusher.Push(i.id, path, offset, data)
+	return fs.o.Pusher.Push(i.id, path, runs...)
 }
