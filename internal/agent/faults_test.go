@@ -191,7 +191,13 @@ func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
 	w.wantError("an open", err, api.HolderFenced)
 	disk := w.begin("a read of the disk", func() ([]byte, error) { return os.ReadFile(h.Path("vm", "disk")) })
 	w.wantError("a read of the disk", disk.await(), syscall.EIO)
-	vm := h.startReader("vm", "memory")
+	const touchMemory = `import mmap, sys; f = open(sys.argv[1]); open(sys.argv[2], "w"); mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_COPY)[:]`
+	started := filepath.Join(t.TempDir(), "started")
+	vm := w.startReader("memory", "python3", "-c", touchMemory, h.Path("vm", "memory"), started)
+	w.eventually("the reader has started", func() bool {
+		_, err := os.Stat(started)
+		return err == nil
+	})
 	vm.exit.wantWaiting() // a read of memory never fails
 	vm.kill()
 

@@ -149,9 +149,12 @@ func TestReadsWaitThroughAnOutageAndKills(t *testing.T) {
 
 	// More faults stall than the kernel allows by default, and no other volume may notice.
 	stalled := w.mapMemory(h.Path("vm", "memory"))
-	for offset := 4 * mib; offset < 8*mib; offset += 2 * page {
-		w.check(unix.Fadvise(int(stalled.file.Fd()), int64(offset), page, unix.FADV_WILLNEED))
-	}
+	w.begin("asking for 512 pages", func() (_ []byte, err error) {
+		for offset := 4 * mib; offset < 8*mib && err == nil; offset += 2 * page {
+			err = unix.Fadvise(int(stalled.file.Fd()), int64(offset), page, unix.FADV_WILLNEED)
+		}
+		return nil, err
+	}).want(nil)
 	other := w.mapMemory(h.Path("other", "memory"))
 	w.begin("a read of another volume", func() ([]byte, error) { return other.read(0, mib) }).want(make([]byte, mib))
 
@@ -185,7 +188,7 @@ func TestAWaitingProcessCanBeKilled(t *testing.T) {
 	h := w.startHost()
 	h.openUnread("vm", snapshot)
 	for _, name := range []string{"memory", "disk"} {
-		r := h.startReader("vm", name)
+		r := w.startReader(name, "dd", "if="+h.Path("vm", name), "of=/dev/null", "iflag=direct", "bs=4k")
 		r.exit.wantWaiting()
 		w.check(r.process.Signal(syscall.SIGUSR1)) // dd handles it, as a VMM handles its own signals
 		r.exit.wantWaiting()
@@ -199,11 +202,11 @@ type reader struct {
 	exit    *pending
 }
 
-func (h host) startReader(volume, name string) reader {
-	h.w.Helper()
-	cmd := exec.Command("dd", "if="+h.Path(volume, name), "of=/dev/null", "iflag=direct", "bs=4k")
-	h.w.check(cmd.Start())
-	return reader{cmd.Process, h.w.begin("the reader of "+name, func() ([]byte, error) { return nil, cmd.Wait() })}
+func (w *world) startReader(name, program string, args ...string) reader {
+	w.Helper()
+	cmd := exec.Command(needProgram(w.T, program), args...)
+	w.check(cmd.Start())
+	return reader{cmd.Process, w.begin("the reader of "+name, func() ([]byte, error) { return nil, cmd.Wait() })}
 }
 
 func (r reader) kill() {

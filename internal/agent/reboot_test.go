@@ -41,10 +41,14 @@ func (w *world) isFenced(id string) bool {
 	return false
 }
 
+// The cluster wants credentials, so this also shows that a host's is enough for an agent.
 func TestARebootedHostFencesItsEarlierLife(t *testing.T) {
-	w := newWorld(t, 1)
-	snapshot := w.push(files{"disk": noise(mib)})
-	h := w.newHost()
+	w := startWorld(t, 1, true)
+	content := files{"disk": noise(mib)}
+	snapshot := w.push(content)
+	credential := filepath.Join(t.TempDir(), "host.pem")
+	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
+	h := w.newHost("--host", "web-17", "--credential", credential)
 	h.boot("02:00:00:00:00:01")
 	earlier := h.Status().Holder
 	h.open("vm", snapshot)
@@ -63,6 +67,8 @@ func TestARebootedHostFencesItsEarlierLife(t *testing.T) {
 	}
 	h.close("vm")
 	h.open("vm", snapshot)
+	w.writeAt(h.insidePath("vm", "disk"), content["disk"], noise(page), 0)
+	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 
 func TestACopiedStateDirectoryFencesNobody(t *testing.T) {

@@ -51,7 +51,9 @@ type world struct {
 	downloaded atomic.Int64
 }
 
-func newWorld(t *testing.T, nodes int) *world {
+func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, false) }
+
+func startWorld(t *testing.T, nodes int, secure bool) *world {
 	agenttest.NeedFUSE(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 4*patience+*duration)
@@ -68,13 +70,17 @@ func newWorld(t *testing.T, nodes int) *world {
 		w.downloaded.Add(length)
 	}}
 	t.Cleanup(tap.Close)
-	w.cluster = localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Front: tap.Front, Configure: func(_ int, c *config.Node) {
+	front := tap.Front
+	if secure { // the tap does not speak TLS
+		front = nil
+	}
+	w.cluster = localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Secure: secure, Front: front, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Hosts.SuspectAfter = 2 * time.Second
 	}})
 	var err error
-	w.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs()})
+	w.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: w.cluster.Admin()})
 	w.check(err)
 	t.Cleanup(func() { w.check(w.sdk.Close(ctx)) })
 	return w
@@ -145,7 +151,7 @@ func noise(size int) []byte {
 // tidemark runs a command against the cluster, and returns its output.
 func (w *world) tidemark(args ...string) (string, error) {
 	cmd := exec.CommandContext(w.ctx, localtest.Binary(w), args...)
-	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+w.TempDir())
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+w.TempDir(), "TIDEMARK_CREDENTIAL="+w.cluster.Admin())
 	output, err := cmd.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
 }
