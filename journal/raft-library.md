@@ -41,3 +41,16 @@ its workers. The one that gets no answer in 20 s has failed. That is slower than
 
 ## Three replicas or five
 
+Five nodes, five shards, 1,000 references a second, files in memory (`lab/failover/measure.py`). The two clusters ran side by side, three times, on a machine
+that others kept at a load of 97, 93 and 596. So only the CPU times say much.
+
+| | Three | Five |
+|---|--:|--:|
+| The nodes' cores | 2.30, 1.58, 0.98 | 3.43, 2.13, 1.26 |
+| An idle node's cores | 0.08, 0.08, 0.05 | 0.11, 0.11, 0.08 |
+| Slowest pin with no fault, ms | 51, 115, 326 | 42, 105, 253 |
+| With one node paused for 80 ms of each 100 | 123, 268, 1,917 | 183, 549, 1,253 |
+| Through a rolling restart | 140, 291, 844 | 114, 244, 436 |
+
+Five cost 29 to 49% more CPU, and two thirds more disk. Their slowest pin was lower in each round with no fault and through the restarts, by less than the rounds differ. The paused node also led a shard, which five
+replicas do not help, so **a slow follower alone was not measured**. The advice rests on what each survives, and not on the tail: [replication.md](../docs/replication.md#three-replicas-or-five).
