@@ -60,3 +60,27 @@ Its test holds the rows' lock; no test hangs the log itself.
 
 ## Measured
 
+`lab/failover/measure.py` on three nodes with nine shards. The figures are the slowest pin in ms, and no run had a wrong answer.
+
+**The two versions have not been timed alternately on a quiet machine.** That was tried, and every run of the new one overran its time limit and printed nothing, most likely
+because the benchmark waits out the 30 s with no deletion after a cold start. So the columns below do not compare directly.
+
+| | 8dea747, quiet machine, 4,000/s | New, load 35 to 60, 3,000/s | Side by side at a load of 550, 1,000/s: 8dea747, new |
+|---|--:|--:|--:|
+| No fault | 19, 12, 9 | 66 | 196, 255 |
+| Killed | 469, 553, 614 | 295, 240 | 618, 639 |
+| Frozen | 709, 819, 602 | | 2,032, 819 |
+| A rolling restart | 573, 520, 557 | 245, with all handovers at once | 868, 901 |
+| A restart beside a dead node | over 5,000, until it was back | | over 5,000, 2,671 |
+| All killed | over 5,000 | 1,581 | over 5,000, 1,958 |
+| Then a p99 over 50 ms for | 10, 9, 11 s | 2 s | 11 s, 2 s (and noise later) |
+| An idle node's cores | 0.19 to 0.25 | 0.21 | 0.15, 0.14 and 0.20, 0.17 |
+
+At a load of 100 to 150 and 2,000 a second, before the work on crashes, a kill took 485 ms and a freeze 422. Three clusters at 4,000 a second on one machine overloaded it. A restart beside a dead node then
+took 3.4 to over 5 s, a crash of all nodes 9 s or more to work off, and a kill or a freeze 0.4 to 5 s. With no fault there were no new terms in those runs, and one in nine seconds at a load of 550.
+
+**Missed, or not shown:**
+
+- A rolling restart under 100 ms. The best run took 114 ms, on five nodes, where the slowest pin with no fault took 42. In the logs most handovers take 10 to 35 ms, and some 60 to 160. I did not find out why.
+- The idle cost fell by a tenth at most, and not by the half that I expected. Its profile is flat: a third is Go's scheduler, and the rest is spread over ticks, pulses and background work.
+- A node that is cut off, and a machine lost for good at 80% of capacity, were not measured.
