@@ -50,8 +50,6 @@ type Options struct {
 	MemoryBytes int64
 	// FillRate is the budget of the background fill, in bytes a second. Zero turns the fill off.
 	FillRate int64
-	// CopyWorkingSets is resume.Options.CopyPages.
-	CopyWorkingSets bool
 	// Host is the name under which the machine registers.
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.

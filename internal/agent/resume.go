@@ -24,8 +24,7 @@ func (a *agent) newPrefetcher() *resume.Prefetcher {
 			}
 			return vmm.TouchedPages(pid, vmm.Files{Device: mount, Memory: volumefs.ImageInode(image), MemorySize: image.Size()})
 		},
-		CopyPages: a.CopyWorkingSets,
-		FillRate:  a.FillRate,
+		FillRate: a.FillRate,
 		// A fill that took more would evict much of what other VMs are using.
 		FillLimit: a.CacheBytes / 4,
 		Log:       a.Log,

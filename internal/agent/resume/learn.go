@@ -153,9 +153,6 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 		return nil
 	}
 	err := checkpoint.SetFile(ListFile, learnt.encode())
-	if err == nil && p.o.CopyPages {
-		err = recordCopy(l.ctx, checkpoint, learnt)
-	}
 	if err == nil {
 		l.recorded = learnt
 	}

@@ -96,7 +96,7 @@ func (m *memory) load() {
 		if start == end {
 			return
 		}
-		err := m.loadStage(stage, start, end)
+		err := m.loadStage(stage, m.set[start:end])
 		if err != nil {
 			m.report("loading a working set", err)
 			return
@@ -105,16 +105,12 @@ func (m *memory) load() {
 	}
 }
 
-func (m *memory) loadStage(stage, start, end int) error {
+func (m *memory) loadStage(stage int, pages []uint32) error {
 	leave := m.stages.enter(stage)
 	defer leave()
 	m.stages.yield(m.ctx, stage)
 	if stage >= pushedStages && m.cores.isBusy() {
-		return m.chain.Prefetch(m.ctx, m.image.Name(), runsOf(m.set[start:end]), cache.Soon)
-	}
-	pages, err := m.loadCopy(start, end)
-	if err != nil {
-		return err
+		return m.chain.Prefetch(m.ctx, m.image.Name(), runsOf(pages), cache.Soon)
 	}
 	plan := m.plan(pages)
 	group, ctx := errgroup.WithContext(m.ctx)

@@ -33,8 +33,6 @@ type Options struct {
 	FillRate int64
 	// FillLimit is the most bytes that are filled for one memory file.
 	FillLimit int64
-	// CopyPages stores the first pages of a working set beside its list.
-	CopyPages bool
 	Log       *slog.Logger
 }
 

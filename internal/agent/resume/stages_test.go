@@ -40,3 +40,29 @@ func TestTheBudgetAllowsABurstAndThenItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestAFillWaitsForIdleCoresUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		const busyFor = 5.0 // seconds
+		m := &idleMeter{read: func() (idle, total float64) {
+			total = time.Since(began).Seconds() + 1
+			return max(0, total-1-busyFor), total
+		}}
+		m.await(t.Context(), began.Add(time.Second))
+		if time.Since(began) != time.Second {
+			t.Errorf("on a busy host, the wait ended after %v and not at its deadline", time.Since(began))
+		}
+		m.await(t.Context(), began.Add(time.Minute))
+		if time.Since(began).Round(time.Second).Seconds() != busyFor {
+			t.Errorf("the wait ended after %v, and not when the cores became idle", time.Since(began))
+		}
+	})
+}
+
+func TestTheKernelTellsHowIdleTheCoresAre(t *testing.T) {
+	idle, total := readCores()
+	if idle <= 0 || total <= idle {
+		t.Errorf("the cores have been idle for %v of %v seconds", idle, total)
+	}
+}
