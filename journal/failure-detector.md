@@ -63,24 +63,40 @@ Its test holds the rows' lock; no test hangs the log itself.
 `lab/failover/measure.py` on three nodes with nine shards. The figures are the slowest pin in ms, and no run had a wrong answer.
 
 **The two versions have not been timed alternately on a quiet machine.** That was tried, and every run of the new one overran its time limit and printed nothing, most likely
-because the benchmark waits out the 30 s with no deletion after a cold start. So the columns below do not compare directly.
+because the benchmark waits out the 30 s with no deletion after a cold start. So the first table's columns do not compare directly.
 
-| | 8dea747, quiet machine, 4,000/s | New, load 35 to 60, 3,000/s | Side by side at a load of 550, 1,000/s: 8dea747, new |
-|---|--:|--:|--:|
-| No fault | 19, 12, 9 | 66 | 196, 255 |
-| Killed | 469, 553, 614 | 295, 240 | 618, 639 |
-| Frozen | 709, 819, 602 | | 2,032, 819 |
-| A rolling restart | 573, 520, 557 | 245, with all handovers at once | 868, 901 |
-| A restart beside a dead node | over 5,000, until it was back | | over 5,000, 2,671 |
-| All killed | over 5,000 | 1,581 | over 5,000, 1,958 |
-| Then a p99 over 50 ms for | 10, 9, 11 s | 2 s | 11 s, 2 s (and noise later) |
-| An idle node's cores | 0.19 to 0.25 | 0.21 | 0.15, 0.14 and 0.20, 0.17 |
+| | 8dea747, quiet machine, 4,000/s | New, load 35 to 60, 3,000/s |
+|---|--:|--:|
+| No fault | 19, 12, 9 | 66 |
+| Killed | 469, 553, 614 | 295, 240 |
+| Frozen | 709, 819, 602 | |
+| A rolling restart | 573, 520, 557 | 245, with all handovers at once |
+| A restart beside a dead node | over 5,000, until it was back | |
+| All killed | over 5,000 | 1,581 |
+| Then a p99 over 50 ms for | 10, 9, 11 s | 2 s, and twice later |
+
+They did run side by side, three times at 1,000 a second, on a machine that others kept at a load of 550, 650 and 400. The new binary also has the other changes since 8dea747.
+
+| | 8dea747 | New |
+|---|--:|--:|
+| No fault | 196, 169, 61 | 255, 254, 55 |
+| Killed | 618, 725, 401 | 639, 422, 276 |
+| Frozen | 2,032, 618, 541 | 819, 426, 315 |
+| A rolling restart | 868, 1,040, 500 | 901, 623, 348 |
+| A restart beside a dead node | over 5,000, with misses | 2,671, 2,671, 2,376, with none |
+| All killed | over 5,000, with misses | 1,958, 4,194, 1,188, with none |
+| New terms in 9 s with no fault | 0, 0, 0 | 1, 1, 0 |
+| The nodes' cores with no fault | 1.13, 1.23, 2.20 | 1.29, 1.43, 2.37 |
+| An idle node's cores | 0.15, 0.20, 0.16 | 0.14, 0.17, 0.17 |
 
 At a load of 100 to 150 and 2,000 a second, before the work on crashes, a kill took 485 ms and a freeze 422. Three clusters at 4,000 a second on one machine overloaded it. A restart beside a dead node then
-took 3.4 to over 5 s, a crash of all nodes 9 s or more to work off, and a kill or a freeze 0.4 to 5 s. With no fault there were no new terms in those runs, and one in nine seconds at a load of 550.
+took 3.4 to over 5 s, a crash of all nodes 9 s or more to work off, and a kill or a freeze 0.4 to 5 s. With no fault there were no new terms in those runs.
 
 **Missed, or not shown:**
 
 - A rolling restart under 100 ms. The best run took 114 ms, on five nodes, where the slowest pin with no fault took 42. In the logs most handovers take 10 to 35 ms, and some 60 to 160. I did not find out why.
-- The idle cost fell by a tenth at most, and not by the half that I expected. Its profile is flat: a third is Go's scheduler, and the rest is spread over ticks, pulses and background work.
+- A restart beside a dead node within 2 s, under load. It took 2.4 to 2.7 s on the starved machine, and a node was ready after 1.3 s with four callers.
+- No false elections. The two new terms above may be such, or moves for balance; their logs were not kept.
+- The nodes use 8 to 16% more CPU than 8dea747 did. How much of that is the flushes and the marks is not known.
+- The idle cost is about the same, where I had expected half. Its profile is flat: a third is Go's scheduler, and the rest is spread over ticks, pulses and background work.
 - A node that is cut off, and a machine lost for good at 80% of capacity, were not measured.
