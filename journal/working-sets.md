@@ -51,6 +51,22 @@ be the obvious thing to watch, but forks share it, and one fork's checkpoint wou
 A generation of this guest touches 12,000 to 18,000 pages. With the inherited ones behind them, the set had 25,000 after four generations.
 The inherited ones matter, because the guest's free pages and its other commands are among them.
 
+## How large the first stage is
+
+A first answer touches 3.4 MiB, so we guessed that 8 MiB would cover it. That was wrong. The kernel maps up to 16 cached pages for
+each one that is touched, and page tables do not tell them apart. We loaded only a first stage, with nothing else fetched ahead,
+on two snapshots. The requests are those until a trivial command was done.
+
+| First stage | First answer, s | Requests |
+|---|--:|--:|
+| 8 MiB | 1.33, 0.92 | 221, 297 |
+| 12 MiB | 1.13, 0.62 | 217, 232 |
+| 16 MiB | 0.75, 0.22 | 173, 182 |
+| 24 MiB | 0.41, 0.27 | 112, 98 |
+
+So the first stage has 24 MiB. A lone resume hid the mistake, because its second stage arrived while QEMU was still
+starting. All other figures here were taken with stages that ended at 8 and 32 MiB, unless they say otherwise.
+
 ## What else is fetched
 
 Single runs of the new command, whose floor was about 1.3 s:
@@ -69,7 +85,8 @@ thousands of small files took 34 s with nothing fetched ahead (floor 4), and 11 
 The fill leaves its bytes compressed. Pushing them too would put a whole GiB in the page cache for each VM, and we did not build
 that. A trace of one new command had 575 faults that found their chunk on disk, which took 91 ms together in the agent.
 
-After the kernel had evicted every clean page, a command took 1.36 times its usual time, with each fault pushing its chunk.
+After the kernel had evicted every clean page, a command took 1.36 times its usual time, with each fault pushing its chunk (one run).
+Fifty forks fetched 1.01 times the 303 MiB of one.
 
 ## A busy host
 

@@ -7,8 +7,8 @@ import (
 )
 
 // stageEnds divides a working set into stages, by the places of its pages. The first
-// 8 MiB are about what a VM needs to wake up, and the first 32 MiB what it needs for a command.
-var stageEnds = [...]int{2048, 8192, maxPages}
+// 24 MiB are about what a VM needs to wake up, and the first 48 MiB what it needs for a command.
+var stageEnds = [...]int{6144, 12288, maxPages}
 
 // fillStage comes after those of the working sets.
 const fillStage = len(stageEnds)
