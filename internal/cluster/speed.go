@@ -14,6 +14,9 @@ const (
 	// A node is slow if its delay is over slowDelay, and slowFactor times the typical one.
 	slowDelay  = 10 * time.Millisecond
 	slowFactor = 3
+	// If even the typical delay is over slowDelay, the cluster may be overloaded, and
+	// moving shards would make that worse. It then takes strictFactor.
+	strictFactor = 10
 	// A node is overloaded rather than slow, for up to longestExcuse, if its share of
 	// the load is overload times what it was in the last shareMemory observations.
 	overload      = 1.15
@@ -55,7 +58,11 @@ type SpeedHistory struct {
 // Observe completes the Speed of the node self, whose Acks and Own are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
 	measured.Delay = max(measured.Own, v.ackDelay(self))
-	limit := max(slowDelay, slowFactor*v.typicalDelay(self))
+	typical := v.typicalDelay(self)
+	limit := max(slowDelay, slowFactor*typical)
+	if typical > slowDelay {
+		limit = strictFactor * typical
+	}
 	if h.slow {
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
 	}
