@@ -95,16 +95,16 @@ func (s seating) compareShards(a, b ids.Shard) int {
 	return cmp.Or(cmp.Compare(s.weight[a], s.weight[b]), cmp.Compare(a, b))
 }
 
-// compareHeirs prefers a node that is not on probation, and then the least loaded.
+// compareHeirs prefers the least loaded node. One on probation counts as carrying half
+// the mean load more, so that it is spared, but not at the price of overloading another.
 func (s seating) compareHeirs(a, b string) int {
-	switch first, second := s.speed[a].OnProbation, s.speed[b].OnProbation; {
-	case first == second:
-		return s.load.compare(a, b)
-	case first:
-		return 1
-	default:
-		return -1
+	burden := func(url string) int {
+		if s.speed[url].OnProbation {
+			return s.load[url] + s.total/len(s.speed)/2
+		}
+		return s.load[url]
 	}
+	return cmp.Or(cmp.Compare(burden(a), burden(b)), cmp.Compare(a, b))
 }
 
 // CatchingUp reports whether a replica may be in a rebuild, which another leader

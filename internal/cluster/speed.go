@@ -17,6 +17,8 @@ const (
 	// If even the typical delay is over slowDelay, the cluster may be overloaded, and
 	// moving shards would make that worse. It then takes strictFactor.
 	strictFactor = 10
+	// A node that is less than twice over its limit must stay there for this long.
+	mildPatience = 2 * time.Second
 	// A node is overloaded rather than slow, for up to longestExcuse, if its share of
 	// the load is overload times what it was in the last shareMemory observations.
 	overload      = 1.15
@@ -51,8 +53,9 @@ type SpeedHistory struct {
 	probation time.Duration
 	until     time.Time
 
-	share     float64 // of the load, that the node has lately carried without being late
-	lateSince time.Time
+	share        float64 // of the load, that the node has lately carried without being late
+	lateSince    time.Time
+	doubtedSince time.Time // when it became late with no overload to explain that
 }
 
 // Observe completes the Speed of the node self, whose Acks and Own are given.
@@ -67,8 +70,18 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
 	}
 	late := measured.Delay > limit
-	excused := h.excuses(now, v, self, late)
-	h.slow = late && (h.slow || !excused)
+	if !late {
+		h.lateSince = now
+	}
+	if h.overloaded(now, v.share(self), late) || !late {
+		h.doubtedSince = now
+	}
+	// A node that is only a little late is often just warming its cache.
+	patience := mildPatience
+	if measured.Delay > 2*limit {
+		patience = 0
+	}
+	h.slow = late && (h.slow || now.Sub(h.doubtedSince) > patience)
 	if h.slow && !h.blamed && v.leadsInUse(self) {
 		if now.Sub(h.until) > longestProbation {
 			h.probation = 0
@@ -85,13 +98,11 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	return measured
 }
 
-// excuses reports whether the node is late because it has been given more work than
-// it was carrying. Balance then takes the excess away. If it gave up all its shards,
+// overloaded reports whether the node has been given more work than it was carrying.
+// If that makes it late, balance takes the excess away. If it gave up all its shards,
 // it would overload its heirs, and they theirs.
-func (h *SpeedHistory) excuses(now time.Time, v View, self string, late bool) bool {
-	share := v.share(self)
+func (h *SpeedHistory) overloaded(now time.Time, share float64, late bool) bool {
 	if !late {
-		h.lateSince = now
 		h.share += (share - h.share) / shareMemory
 	}
 	return share > max(h.share, 1)*overload && now.Sub(h.lateSince) < longestExcuse
@@ -160,7 +171,7 @@ func (v View) leadsInUse(url string) bool {
 // outpaces reports whether a node has room for the work of one that callers wait for.
 // A node that is short of room acknowledges late.
 func (s Speed) outpaces(other Speed) bool {
-	return other.Delay > slowDelay*2/3 && 2*s.Delay < other.Delay
+	return other.Delay > noticeableDelay && 2*s.Delay < other.Delay
 }
 
 // mayRelieve reports whether a node may be given another's shard for the sake of balance.

@@ -27,9 +27,10 @@ func TestLeadersGoBySpeed(t *testing.T) {
 		{"a slow node sheds all at once", "abc:30 abc:10 abc:10", slow, quick, quick, "bcc"},
 		{"but not what nobody uses", "abc:10 abc:0", slow, quick, quick, "ba"},
 		{"nor to a node with no room", "ab:10 ac:10", slow, Speed{Delay: 25 * ms}, quick, "ac"},
-		{"a node on probation is the last resort", "abc:10 ab:10 c:50", slow, recovered, quick, "cbc"},
+		{"a node on probation is spared", "abc:10 b:10 c:12", slow, recovered, quick, "cbc"},
+		{"but not at the price of an overload", "abc:10 b:10 c:30", slow, recovered, quick, "bbc"},
 		{"a slow node gets nothing for balance", "ab:10 ab:10 c:10", waited, slow, quick, "aac"},
-		{"nor does one on probation", "ab:10 ab:10 c:10", waited, recovered, quick, "aac"},
+		{"nor does one on probation", "ab:10 ab:10 c:10", waited, Speed{Delay: 4 * ms, OnProbation: true}, quick, "aac"},
 		{"unless the other is far worse", "ab:10 ab:10 c:10", Speed{Delay: 9 * ms}, recovered, Speed{Delay: 9 * ms}, "bac"},
 		{"nothing moves while nobody waits", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", quick, quick, quick, "aaaabbc"},
 		{"and something does when callers wait", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", waited, quick, quick, "baaabbc"},
@@ -81,6 +82,32 @@ func TestProbationDoubles(t *testing.T) {
 		}
 		if got := now.Sub(began); got != want {
 			t.Errorf("the probation took %v, want %v", got, want)
+		}
+	}
+}
+
+func TestWhenALateNodeCountsAsSlow(t *testing.T) {
+	for _, test := range []struct {
+		name, shards string
+		own, typical time.Duration
+		want         time.Duration // until it is slow
+	}{
+		{"far behind", "ab:10 ba:10", 50 * ms, 2 * ms, time.Second},
+		{"a little behind", "ab:10 ba:10", 12 * ms, 2 * ms, mildPatience + time.Second},
+		{"with more than its share", "ab:20 ba:10", 50 * ms, 2 * ms, longestExcuse},
+		{"in an overloaded cluster", "ab:10 ba:10", 100 * ms, 20 * ms, time.Hour},
+	} {
+		v := seated(strings.Fields(test.shards)...)
+		v.setSpeed("b", Speed{Delay: test.typical})
+		var history SpeedHistory
+		began := time.Now()
+		history.Observe(began, v, "a", Speed{})
+		got := time.Second
+		for got < time.Hour && !history.Observe(began.Add(got), v, "a", Speed{Own: test.own}).Slow {
+			got += time.Second
+		}
+		if got != test.want {
+			t.Errorf("%s: it is slow after %v, want %v", test.name, got, test.want)
 		}
 	}
 }
