@@ -17,7 +17,7 @@ const (
 	// If even the typical delay is over slowDelay, the cluster may be overloaded, and
 	// moving shards would make that worse. It then takes strictFactor.
 	strictFactor = 10
-	// A node that is less than twice over its limit must stay there for this long.
+	// A node that is less than half over its limit must stay there for this long.
 	mildPatience = 2 * time.Second
 	// A node is overloaded rather than slow, for up to longestExcuse, if its share of
 	// the load is overload times what it was in the last shareMemory observations.
@@ -78,7 +78,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	}
 	// A node that is only a little late is often just warming its cache.
 	patience := mildPatience
-	if measured.Delay > 2*limit {
+	if measured.Delay > limit*3/2 {
 		patience = 0
 	}
 	h.slow = late && (h.slow || now.Sub(h.doubtedSince) > patience)

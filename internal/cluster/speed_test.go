@@ -75,6 +75,7 @@ func TestProbationDoubles(t *testing.T) {
 	var history SpeedHistory
 	now := time.Now()
 	for _, want := range []time.Duration{firstProbation, 2 * firstProbation, 4 * firstProbation} {
+		now = now.Add(time.Second)
 		history.Observe(now, v, "a", Speed{Own: 50 * ms})
 		began := now
 		for history.Observe(now, v, "a", Speed{}).OnProbation {
