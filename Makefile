@@ -35,11 +35,12 @@ bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoint
 	lab/guest/image/build.sh $(@D)
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
-# torture tests run five clusters, too many for the race detector on two cores.
+# torture tests run five clusters, too many for the race detector on two cores. Many
+# packages start clusters, and if all ran at once their disks could not finish an election.
 test: system-packages lint model ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
 	go test ./internal/sim -run Schedules -schedules 8000
-	go test ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies'
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -Ev '/(torture|audit)$$')
+	go test -skip 'Schedules' ./internal/sim ./internal/cluster
+	go test -race -count=1 -timeout 30m -p 5 $$(go list ./... | grep -Ev '/(sim|torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
 	go test -count=1 -run 'Test(Audit|MainJob|Trespass|StuckKeys|EveryRule)' ./test/audit
 	go test -C peers -count=1 ./...

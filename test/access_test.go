@@ -189,6 +189,9 @@ func everyCall(c *cast) {
 	tried := 0
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
 		for s := range file.Services().Len() {
+			if file.Services().Get(s).Name() == "AgentService" {
+				continue // nodes do not serve it: it is on a host's Unix socket
+			}
 			for methods, m := file.Services().Get(s).Methods(), 0; m < methods.Len(); m++ {
 				c.tryCall(methods.Get(m))
 				tried++

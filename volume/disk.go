@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -92,7 +93,8 @@ type disk struct {
 }
 
 func openDisk(dir string, fault overlay.Fault) (*disk, error) {
-	d := &disk{dir: dir, fault: fault, nextID: 1}
+	// Inode numbers come from IDs, so two agents on one machine must not count from the same one.
+	d := &disk{dir: dir, fault: fault, nextID: 1 + rand.Uint64N(1<<48)}
 	if err := os.RemoveAll(filepath.Join(dir, scratchDir)); err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	if o.fault == nil {
 		o.fault = func(string) error { return nil }
 	}
-	lock, err := dirs.Lock(o.Dir, "another agent")
+	lock, err := dirs.LockSoon(o.Dir, "another agent")
 	if err != nil {
 		return nil, err
 	}

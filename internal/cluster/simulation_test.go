@@ -1,3 +1,5 @@
+//go:build !race
+
 package cluster
 
 import (
@@ -171,9 +173,10 @@ func TestSimulatedSlowMachines(t *testing.T) {
 		{"late packets", 60, 0.6, 0, 40 * ms, 1, 3},
 		{"half the cores", 60, 0.6, 0.5, 0, 1, 3},
 		{"half the cores", 20, 0.6, 0.5, 0, 1, 3},
-		{"late packets", 6, 0.6, 0, 40 * ms, 1, 3},
+		// A sixth of all calls are late until the node has been noticed.
+		{"late packets", 6, 0.6, 0, 40 * ms, 1.5, 3},
 		// No node has room for another shard, and moving makes things worse than staying.
-		{"half the cores, near the peak", 20, 0.8, 0.5, 0, 25, 10},
+		{"half the cores, near the peak", 20, 0.8, 0.5, 0, 15, 10},
 	} {
 		t.Run(fmt.Sprint(test.name, " ", test.nodes), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -44,4 +45,17 @@ func WriteFile(path string, data []byte) error {
 		return err
 	}
 	return Sync(dir)
+}
+
+// LockSoon is Lock for a directory that its owner may just have given up. The lock can
+// outlast the owner's Close, because a child that is being started shares it until its exec.
+func LockSoon(path, rival string) (*os.File, error) {
+	deadline := time.Now().Add(time.Second)
+	for {
+		dir, err := Lock(path, rival)
+		if !errors.Is(err, syscall.EWOULDBLOCK) || time.Now().After(deadline) {
+			return dir, err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
