@@ -105,3 +105,14 @@ The first version made a shard that was not yet founded wait for pins that it co
 
 **Left as it is.** Lost commits that uploaded nothing and made no link leave no trace. Rolling back the catalog and the buckets together issued
 8 of 10 snapshot IDs again, and nothing is left that could know; [the guarantees](../docs/guarantees.md#what-it-assumes) now say so.
+
+## Two repositories issued the same IDs
+
+A third reader found a cost of taking the clock out of the counter. Every repository began at block 1, so the first snapshot, layer and hold
+had the same IDs in all of them. An operator who deleted a snapshot of the staging cluster, with the production cluster's address still set,
+deleted an unrelated snapshot there, and the earliest ones tend to be templates. A release ended a stranger's hold in the same way. Only holder IDs
+were safe, because they are signed. The clock had hidden this, since two clusters are never founded in the same millisecond.
+
+Now a repository begins at one of a million blocks, which its random name chooses. Sending that name with each call would be exact, but would not help
+somebody who types an ID. Signing all IDs would make them longer. The price is that a serial takes eight bytes in a row, as it did with the clock, and not six.
+Two repositories can still meet in a block, with a chance of about two in a million for each epoch that a shard has had.

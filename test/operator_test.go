@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
@@ -104,4 +105,21 @@ func TestMarkersAreNotPutBackForTooFewStores(t *testing.T) {
 	w.check(os.Remove(objectPath(w.store, "tidemark/repository.json")))
 	w.reconfigure(node, func(c *config.Node) { c.Stores = c.Stores[:1] })
 	w.wantText(w.cli(1, "doctor", "--restore-marker", "--config", node.Config), "has 2 stores")
+}
+
+// An operator has two repositories, and gives one of them an ID from the other.
+func TestAnIDFromAnotherRepositoryNamesNothing(t *testing.T) {
+	t.Parallel()
+	staging, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	production, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	scrap := staging.publish("", 1)
+	scrapHold := staging.pin(scrap.Id)
+	template := production.publish("", 1)
+	production.pin(template.Id)
+
+	ctx := production.within(time.Minute)
+	_, _ = production.sdk.Raw().Release(ctx, &api.ReleaseRequest{Hold: scrapHold.ID()}) // only the effect matters
+	_ = production.sdk.DeleteSnapshot(ctx, scrap.Id)
+	production.expect(len(production.holds(production.host)) == 1, "the hold has ended")
+	production.restore(template)
 }

@@ -1,6 +1,11 @@
 package catalog
 
-import "errors"
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // Two histories of one shard never issue the same ID (I14).
 //
@@ -21,6 +26,13 @@ func BlockOf(serial uint64) uint64 { return serial >> blockShift }
 
 // FirstSerial returns the first serial of a block.
 func FirstSerial(block uint64) uint64 { return block << blockShift }
+
+// FirstBlock returns the block at which the shards of a repository begin. It differs
+// between repositories, so that an ID which is given to the wrong one names nothing.
+func FirstBlock(repository ids.Repository) uint64 {
+	const choices = 1 << 20 // more would make the serials in rows a byte longer
+	return 1 + uint64(crc32.ChecksumIEEE([]byte(repository))%choices)
+}
 
 // ErrNoBlock decides nothing. It usually lasts for one request to the store.
 var ErrNoBlock = errors.New("the shard must first claim new IDs in the bucket")
@@ -72,8 +84,9 @@ func (s *State) WantsSerials(hasBlock bool) (lowest uint64, due bool) {
 }
 
 // TakeSerials moves the counter to a block that this epoch has just claimed,
-// unless the shard has meanwhile learnt that it may not.
-func (tx *Tx) TakeSerials(block uint64) (taken bool) {
+// unless the shard has meanwhile learnt that it may not. firstBlock is the lowest
+// block that any history of the shard can claim.
+func (tx *Tx) TakeSerials(block, firstBlock uint64) (taken bool) {
 	s := &tx.State.serials
 	lowest, due := tx.State.WantsSerials(false)
 	if !due || block < lowest {
@@ -84,7 +97,7 @@ func (tx *Tx) TakeSerials(block uint64) (taken bool) {
 	}
 	// Another history may have issued the rest of the holder numbers in hand, unless
 	// this is the first claim that any has made.
-	if s.inherited && block > 1 {
+	if s.inherited && block > firstBlock {
 		tx.State.lastHolder |= holderBlock - 1
 	}
 	*s = serials{next: FirstSerial(block), claimed: true}

@@ -22,7 +22,7 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	if lowest, due := state.WantsSerials(o.hasBlock); due {
-		return 0, o.claimSerials(ctx, lowest, state.Recovery.Unsettled())
+		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock), state.Recovery.Unsettled())
 	}
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
 		return 0, o.claimHolders(ctx, lowest)
@@ -41,7 +41,7 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	if err != nil {
 		return err
 	}
-	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return tx.TakeSerials(block), nil })
+	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return tx.TakeSerials(block, o.FirstBlock), nil })
 	o.hasBlock = o.hasBlock || taken
 	return err
 }

@@ -54,6 +54,8 @@ type Options struct {
 	Clock   clock.Clock
 	Log     *slog.Logger
 	Period  time.Duration
+	// FirstBlock is the repository's first block of serials. The default is 1.
+	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
 	Epoch string
 	// EndEpoch has the shard begin a new epoch. It must not block.
@@ -83,6 +85,7 @@ type Owner struct {
 
 // New returns an owner that does nothing until its chores run.
 func New(opts Options) *Owner {
+	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
 	return &Owner{Options: opts, began: now, writtenAt: now, asked: chore.NewBell(), claims: chore.NewBell()}
 }

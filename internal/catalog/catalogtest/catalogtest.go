@@ -8,7 +8,7 @@ import "github.com/tidemark/tidemark/internal/catalog"
 func Own(tx *catalog.Tx) {
 	Cover(tx)
 	block, _ := tx.State.WantsSerials(false)
-	tx.TakeSerials(block)
+	tx.TakeSerials(block, 1)
 	holders, _ := tx.State.WantsHolders()
 	tx.TakeHolders(holders)
 }
