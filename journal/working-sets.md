@@ -110,6 +110,10 @@ The agent spends 0.7 to 0.9 CPU-seconds on each VM, and its profile is flat. A s
 cache, a sixth answering faults, and a twelfth the pushes themselves. These did not clearly help, and are not in the code: a
 nice value of -10 for the agent, a first stage of 14 MiB, and pushing only the first stage. They deserve another try on a quiet machine.
 
+With the first stage of 24 MiB, in two alternating pairs at a load average near 200, the crowd made 17% fewer requests and the agent
+took a fifth less CPU. The first answer came after 2.3 and 2.9 s, against 2.5 and 3.1 s before, and the command was done after 16.3 and
+20.4 s, against 17.6 and 19.8 s. The floor was 0.5 and 8.3 s.
+
 ## Smaller things
 
 - The cache admitted 64 prefetches at once, whatever their size. A working set is hundreds of small requests, so a request now takes a
