@@ -47,3 +47,7 @@ The first version found those files by their paths. That made the server look at
 ## What fits
 
 The CPU's features come from `CPUID` and not from `/proc/cpuinfo`, whose list changes with the kernel's version. The check is stricter than it need be, since a guest sees only what its `-cpu` model shows. A wrong refusal costs a `--force`, and a wrong resume costs an illegal instruction hours later.
+
+## Swap and old kernels
+
+A test machine seldom has swap space, so `TestSwappedPagesAreDirty` reads a page map that it has written itself. To see the real thing, we once ran `TestOldKernelsFindTheSamePages` inside a VM with a swap disk, on Debian's Linux 6.1, which lacks `PAGEMAP_SCAN`, and on 6.12, which has it. It passed on both, with 1,429 of its 2,857 dirty pages swapped out.
