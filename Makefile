@@ -24,7 +24,7 @@ demo-vm: build system-packages .tools/vm/disk ## Checkpoint a real VM, fork it, 
 	go run ./examples/vm
 
 .PHONY: bench-vm
-bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (half an hour; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
+bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (45 minutes; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
 	@(for program in restic zstd; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends restic zstd; }
 	go build -o bin/benchvm ./lab/benchvm
