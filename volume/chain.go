@@ -87,7 +87,7 @@ func (c *chain) connect() {
 }
 
 // reader returns a hold to read from, other than one that the caller has found
-// ended. A hold that an operator or a restore of the catalog has taken away is
+// ended. A hold that an operator or a forced start has taken away is
 // replaced, which works as long as the layers are there and the host is not fenced.
 func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, error) {
 	if hold := c.hold.Load(); hold != nil && hold != ended {

@@ -55,7 +55,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 		for _, k := range kept {
 			switch {
 			case k.Lost:
-			case found[k.Owner] || headOfKept(k) != adopted[k.Owner].head():
+			case k.Foreign || found[k.Owner] || headOfKept(k) != adopted[k.Owner].head():
 				h.releaseUseless(k)
 			default:
 				found[k.Owner] = true
@@ -104,7 +104,9 @@ func headOfKept(k client.Kept) string {
 
 // releaseUseless ends a hold whose chain has another, as when it was being pinned
 // again, or that is on another layer. A catalog that has been restored, and has
-// forgotten an AddLayers, makes a new layer when the request is repeated.
+// forgotten an AddLayers, makes a new layer when the request is repeated. A hold from
+// a copied directory is useless too, because the original may end it. The SDK refuses
+// to release that one, so it is only let go of.
 func (h *holds) releaseUseless(k client.Kept) {
 	c := h.newChain(chainRecord{Owner: k.Owner})
 	c.inherit(k)

@@ -37,7 +37,7 @@ var (
 	// ErrDamaged is the state of a volume whose local files cannot be trusted.
 	ErrDamaged = overlay.ErrDamaged
 	// ErrRebooted is the state of a volume that had unsaved writes when the machine stopped.
-	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot")
+	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot, which may be newer than the one that it shows")
 	// ErrFenced means that the host has been fenced, and so has lost its holds.
 	ErrFenced = errors.New("this host has been fenced, so its volumes can no longer be read or saved; stop its VMs")
 )

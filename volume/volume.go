@@ -115,7 +115,7 @@ type Status struct {
 	// Origin is the ID or the name that Open was given. It is empty after Create.
 	Origin string
 	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
-	// It may have been deleted since. Head is the ID of its last layer.
+	// It may have been deleted since. After a reboot it may be an earlier one. Head is the ID of its last layer.
 	Snapshot, Head string
 	Depth          int
 	// DirtyBytes have been written, and are in no checkpoint yet.

@@ -44,6 +44,7 @@ func TestVolumes(t *testing.T) {
 		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
+		"ACopiedDirectoryGetsHoldsOfItsOwn":           aCopiedDirectoryGetsHoldsOfItsOwn,
 		"AHoldOnAnotherLayerIsNotTrusted":             aHoldOnAnotherLayerIsNotTrusted,
 		"AMergeReleasesAllButTheMappedChain":          aMergeReleasesAllButTheMappedChain,
 		"ASlowMergeMissesNoLaterCheckpoint":           aSlowMergeMissesNoLaterCheckpoint,
@@ -469,6 +470,31 @@ func aHoldThatWasTakenAwayIsReplaced(t *testing.T, h *host) {
 	expect(t, h.Volume("sandbox"), want)
 	must(t, h.Volume("sandbox").Close(h.ctx()))
 	h.awaitClean()
+}
+
+// The original's Manager may release the holds that the copy has found in its journal.
+func aCopiedDirectoryGetsHoldsOfItsOwn(t *testing.T, h *host) {
+	want := files{"disk": noise(block)}
+	v := create(t, h, "sandbox", map[string]int64{"disk": 0})
+	write(t, v, "disk", want["disk"], 0)
+	snapshot := publish(t, h, v)
+	second := &host{t: t, repository: h.repository, dir: t.TempDir(), holder: h.holder, options: h.options}
+	must(t, os.CopyFS(filepath.Join(second.dir, "state"), os.DirFS(filepath.Join(h.dir, "state"))))
+	second.start()
+	t.Cleanup(second.kill)
+	eventually(t, func() error {
+		if holds := h.held()[snapshot.Head]; holds != 2 {
+			return fmt.Errorf("the original and the copy have %d holds", holds)
+		}
+		return nil
+	})
+
+	must(t, v.Close(h.ctx()))
+	must(t, h.repository.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
+	second.restartCold()
+	expect(t, second.Volume("sandbox"), want)
+	must(t, second.Volume("sandbox").Close(second.ctx()))
+	second.awaitClean()
 }
 
 // A restored catalog may answer a repeated request with a hold on a new layer. Swapping

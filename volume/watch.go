@@ -15,7 +15,7 @@ const (
 	checkTimeout = 5 * time.Second
 )
 
-// watchHolds replaces the holds that have been lost, as in a restore of the catalog.
+// watchHolds replaces the holds that have been lost, as in a forced start.
 // A read would do that too, but only one that needs the store, and by then the
 // collector may have deleted the layers.
 func (m *Manager) watchHolds() {

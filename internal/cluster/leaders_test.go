@@ -65,6 +65,25 @@ func TestANodeWithAnUnsettledLeaderTakesPartInNoMove(t *testing.T) {
 	}
 }
 
+func TestANodeWithAnUnsettledLeaderGivesNoShardAway(t *testing.T) {
+	v := seated("ab:10", "ab:10", "ab:10", "b:1")
+	if got := planned(v); got != "baab" {
+		t.Fatalf("with all settled, the leaders are to be %s", got)
+	}
+	for shard, settled := range v.Nodes["a"].Hosted {
+		if !settled.Leads {
+			continue
+		}
+		unsettled := settled
+		unsettled.Settled = false
+		v.Nodes["a"].Hosted[shard] = unsettled
+		if got := planned(v); got != "aaab" {
+			t.Errorf("with shard %d unsettled, the leaders are to be %s", shard, got)
+		}
+		v.Nodes["a"].Hosted[shard] = settled
+	}
+}
+
 // Each move is planned afresh, so a chain may be left half done.
 func TestBusyLeadersComeToRest(t *testing.T) {
 	for seed := range uint64(200) {
