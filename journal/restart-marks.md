@@ -60,4 +60,10 @@ knew has rebooted or is out of reach. The documents tell the operator to delete 
 
 The model holds in 80,280 states for three replicas and two restarts, and in 7.5 million for a change from four to three. Four variants each break it. `resume_test.go` stages
 an old disk, a moved node and a replica below its floor on real files, and each has a planted bug. In the engine's other tests a restart stands for a reboot, so they still test the gate;
-`TestStarts` and `TestFaultsUnderLoad` run both ways. [failure-detector.md](failure-detector.md#measured) has the timings.
+`TestStarts` and `TestFaultsUnderLoad` run both ways.
+
+At first we overlooked that the tests on real processes had become easier: every restart of an intact disk resumed, so only damaged disks still reached the gate.
+Now each of torture's faults reboots none, half or all of the nodes that it restarts, and every second fault of the audit is a reboot. In the end-to-end tests
+`restart` and `startAll` are reboots, and the tests of ownership after a cold start run both ways.
+
+[failure-detector.md](failure-detector.md#measured) has the timings.

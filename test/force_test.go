@@ -46,7 +46,7 @@ func noBucketAndACrash(w *world) {
 	survivor, bucket := w.killFollowers(), w.cluster.Stores()[0]
 	bucket.Kill()
 	survivor.Kill()
-	w.check(survivor.Start())
+	w.start(survivor)
 	w.waitUntilStalled(survivor.URL)
 	w.cli(0, "force-start", "--yes")
 	survivor.Kill()

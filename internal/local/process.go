@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 )
 
 // stopGrace is how long Stop waits before it kills.
@@ -145,6 +146,17 @@ func (p *Process) Kill() { p.end(syscall.SIGKILL) }
 
 // Stop asks the process to end, kills it if it does not, and returns when it is gone.
 func (p *Process) Stop() { p.end(syscall.SIGTERM) }
+
+// LoseMarks does to a stopped node what a reboot of its machine would, so that its replicas
+// must pass the start gate. It does nothing to a running node, or to any other process.
+func (p *Process) LoseMarks() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last.alive() {
+		return nil
+	}
+	return marks.Remove(marks.DefaultBase(), p.Dir)
+}
 
 // Freeze suspends the process. Its sockets stay open and nothing answers.
 func (p *Process) Freeze() { p.current().signal(syscall.SIGSTOP) }

@@ -49,7 +49,7 @@ func (a *audit) breakNodesAndDisks() {
 		old := target{"a node", some, []harm{{"outvote with the old disk of", a.outvote, a.startAll}}}
 		targets = append(targets, old, target{"a node", some, []harm{{"empty the disk of", emptyDisk, (*local.Process).Start}}})
 		time.Sleep(time.Second)
-		a.strike(random, old) // no run is without it
+		a.strike(random, old, false) // no run is without it
 	}
 	a.storm(random, targets...)
 }
@@ -69,6 +69,7 @@ func (a *audit) outvote(b *local.Process) error {
 	others[1].Kill()
 	time.Sleep(2 * time.Second)
 	others[0].Kill()
+	err = errors.Join(err, others[0].LoseMarks()) // or A and C would resume later, and not muster
 	err = errors.Join(err, emptyDisk(b), os.Rename(old, b.Dir), b.Start(), others[1].Start())
 	time.Sleep(2 * time.Second)
 	return err
@@ -99,10 +100,12 @@ func (a *audit) firstLeader() (leader []*local.Process) {
 }
 
 // storm harms one target at a time. Some faults, and some gaps between them,
-// are longer than the silence that makes a suspect.
+// are longer than the silence that makes a suspect. Every second fault reboots the nodes that it stops.
 func (a *audit) storm(random *rand.Rand, targets ...target) {
+	reboot := true
 	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell(random)) {
-		a.strike(random, targets[random.IntN(len(targets))])
+		a.strike(random, targets[random.IntN(len(targets))], reboot)
+		reboot = !reboot
 	}
 }
 
@@ -111,7 +114,7 @@ func spell(random *rand.Rand) time.Duration {
 	return time.Duration(f * f * float64(2*silence))
 }
 
-func (a *audit) strike(random *rand.Rand, t target) {
+func (a *audit) strike(random *rand.Rand, t target, reboot bool) {
 	h := t.harms[random.IntN(len(t.harms))]
 	e, processes := a.begin(event{Op: "fault", Name: h.name + " " + t.name}), t.processes()
 	all := func(step func(*local.Process) error) {
@@ -123,6 +126,9 @@ func (a *audit) strike(random *rand.Rand, t target) {
 	}
 	all(h.do)
 	time.Sleep(spell(random))
+	if reboot {
+		all((*local.Process).LoseMarks)
+	}
 	all(h.undo)
 	all(func(p *local.Process) error { return p.Ready(a.ctx) })
 	a.end(e)

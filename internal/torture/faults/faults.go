@@ -114,6 +114,8 @@ type Injector struct {
 	deck     []kind
 	hand     []kind // what is left of the shuffled deck
 	random   *rand.Rand
+	// scripted counts the faults that scripted tests have asked for.
+	scripted atomic.Uint64
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
@@ -208,7 +210,13 @@ func (in *Injector) draw() kind {
 }
 
 func (in *Injector) newFault(ctx context.Context, k kind) *fault {
-	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(in.random.Uint64(), 2)), ctx: ctx, kind: k}
+	seed := in.random.Uint64()
+	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(seed, 2)), reboots: newReboots(seed), ctx: ctx, kind: k}
+}
+
+// scriptedFault draws nothing from the storms' generator, so storms may go on beside it.
+func (in *Injector) scriptedFault(ctx context.Context, k kind) *fault {
+	return &fault{Injector: in, reboots: newReboots(in.Seed + in.scripted.Add(1)), ctx: ctx, kind: k}
 }
 
 // Recover records whether every shard commits and every replica runs again
@@ -245,8 +253,9 @@ func (in *Injector) check(err error) {
 type fault struct {
 	*Injector
 	*rand.Rand
-	ctx  context.Context
-	kind kind
+	reboots reboots
+	ctx     context.Context
+	kind    kind
 
 	// story is what it did. A fault that found no way to happen has none.
 	story []string

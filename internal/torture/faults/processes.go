@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -113,12 +114,36 @@ func (f *fault) terminate(processes ...*process) {
 	f.stop((*local.Process).Stop, processes...)
 }
 
+// reboots chooses which of a fault's restarts are reboots. It has a generator of its own,
+// so that it changes none of the fault's other choices.
+type reboots struct {
+	random *rand.Rand
+	share  float64
+}
+
+// newReboots has a fault reboot none, half or all of the nodes that it restarts. A coin
+// for each node alone would seldom reboot a whole cluster, or leave it all its marks.
+func newReboots(seed uint64) reboots {
+	random := rand.New(rand.NewPCG(seed, 3))
+	return reboots{random: random, share: float64(random.IntN(3)) / 2}
+}
+
+func (r reboots) draw() bool { return r.random.Float64() < r.share }
+
+// restart starts the processes that are down. A node that was rebooted has lost its marks, and must
+// pass the start gate. Any other tries to resume by them, whatever was done to its disk.
 func (f *fault) restart(processes ...*process) {
 	f.say("start %v", names(processes))
+	nodes := f.live()
 	for _, p := range processes {
+		var err error
 		p.mu.Lock()
+		if p.down && slices.Contains(nodes, p) && f.reboots.draw() {
+			f.say("%s has rebooted", p.Name)
+			err = p.LoseMarks()
+		}
 		p.down = false
-		err := p.Start()
+		err = errors.Join(err, p.Start())
 		p.mu.Unlock()
 		f.check(err)
 	}
@@ -262,11 +287,11 @@ func (in *Injector) setNodes(change func([]*process) []*process) {
 func (in *Injector) FailOver(ctx context.Context, name string) bool {
 	nodes := in.live()
 	n := nodes[slices.Index(names(nodes), name)]
-	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "fail-over", cause: func(f *fault) {
+	f := in.scriptedFault(ctx, kind{name: "fail-over", cause: func(f *fault) {
 		f.crash(n)
 		in.users.Probe(ctx)
 		f.restart(n)
-	}}}
+	}})
 	f.run()
 	return in.Recover(ctx)
 }

@@ -14,9 +14,9 @@ import (
 // one at a time, and removes the two oldest. Storms may go on meanwhile. It is
 // for scripted tests, and fails if ctx ends first.
 func (in *Injector) Renew(ctx context.Context) (err error) {
-	f := &fault{Injector: in, ctx: ctx, kind: kind{name: "renew", cause: func(f *fault) {
+	f := in.scriptedFault(ctx, kind{name: "renew", cause: func(f *fault) {
 		err = f.renew()
-	}}}
+	}})
 	f.run()
 	return err
 }

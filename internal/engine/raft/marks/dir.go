@@ -149,6 +149,23 @@ func removeAbandoned(base string) {
 	}
 }
 
+// Remove deletes the marks of the stopped node whose data is in or under dir, as a reboot
+// would. The data itself need not exist any more.
+func Remove(base, dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	paths, _ := filepath.Glob(filepath.Join(base, dirPrefix+"*")) // the pattern is well formed
+	for _, path := range paths {
+		data, unread := os.Readlink(filepath.Join(path, dataLink))
+		if unread == nil && strings.HasPrefix(data+"/", dir+"/") {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
 // Close leaves the marks to the node's next run.
 func (d *Dir) Close() error {
 	if d.lock == nil {
