@@ -40,7 +40,8 @@ One that joins others must adopt their count (`resumesInItsOwnTerm` in the model
 And it needs a majority that has kept its memory, because the count is raised above their logs.
 
 My first check of this in the model was too strict. It failed on a replica that the others had already vouched for when the second one stopped, and whose pass was still on its way.
-That one is as good as running, and always was.
+That one is as good as running, and always was. My correction was too loose, as a review found: it excused any stopped replica for which an entry had merely been written.
+The check now asks for both commits of the vouching, and the model still holds.
 
 ## A node that has run somewhere else
 

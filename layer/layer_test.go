@@ -173,7 +173,7 @@ func TestOnlyChangedBlocksAreStored(t *testing.T) {
 	var s stack
 	data := noise(2*shareSize + 100)
 	s.push(t, all(data, nil))
-	if size := s.push(t, all(data, s.image(t))); size > 24 {
+	if size := s.push(t, all(data, s.image(t))); size > 20 {
 		t.Errorf("an unchanged file took %d bytes", size)
 	}
 	data[shareSize+5]++

@@ -21,9 +21,9 @@ func (sh shape) stopProcess(s gate, i int, emit step[gate]) {
 }
 
 // noteOutage records what later campaigns must count, if no majority runs. A replica
-// that the others are vouching for counts as running, since its pass may be on its way.
+// that the others have vouched for counts as running, since its pass may be on its way.
 func (sh shape) noteOutage(s *gate) {
-	if sh.loses == 0 || sh.majority(s, false, func(r replica) bool { return r.restart == 0 || r.barrier != 0 }) {
+	if sh.loses == 0 || sh.majority(s, false, func(r replica) bool { return r.restart == 0 || s.vouchedFor(r) }) {
 		return
 	}
 	// Only the first outage is checked, since a loss may take the count back.
@@ -61,4 +61,10 @@ func (sh shape) resume(s gate, i int, emit step[gate]) {
 		sh.admit(&n, i, p)
 		emit("resume", 0, true, n, "")
 	}
+}
+
+// vouchedFor reports whether the others have made both of the commits that vouch asks for.
+func (s *gate) vouchedFor(r replica) bool {
+	first := r.barrier & s.counted
+	return first != 0 && s.position(s.counted)/2 > s.position(first&-first)/2
 }

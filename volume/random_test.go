@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 1, "how many random runs to make")
+	seeds = flag.Int("seeds", 2, "how many random runs to make")
 	first = flag.Uint64("first-seed", 1, "the seed of the first random run")
 	moves = flag.Int("moves", 1200, "how many things each random run does")
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -406,13 +408,33 @@ func (h host) beginReads(name string) (memory, disk *pending) {
 	h.w.Helper()
 	m := h.w.mapMemory(h.Path(name, "memory"))
 	memory = h.w.begin("a read of memory", func() ([]byte, error) { return m.read(0, len(m.pages)) })
-	disk = h.w.begin("a read of the disk", func() ([]byte, error) { return os.ReadFile(h.Path(name, "disk")) })
+	disk = h.w.begin("a read of the disk", func() ([]byte, error) { return readBothWays(h.Path(name, "disk")) })
 	// If the test fails, the reads must end before the mapping does.
 	h.w.Cleanup(func() {
 		h.KillAll()
 		<-memory.done
 	})
 	return memory, disk
+}
+
+// readBothWays reads a file through the page cache and past it, at the same time. The kernel
+// tries a failed read of the first kind again, so only the second shows every failure.
+func readBothWays(path string) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var cached []byte
+	var cachedErr error
+	var reader sync.WaitGroup
+	reader.Go(func() { cached, cachedErr = os.ReadFile(path) })
+	direct, err := io.ReadAll(file)
+	reader.Wait()
+	if err == nil && cachedErr == nil && !bytes.Equal(cached, direct) {
+		return nil, errors.New("the page cache has other bytes than a direct read gives")
+	}
+	return direct, errors.Join(err, cachedErr)
 }
 
 func needProgram(t *testing.T, name string) string {

@@ -192,7 +192,7 @@ func TestScatteredReadsFetchOnlyTheirWindowsAndOnlyOnce(t *testing.T) {
 			readers.Wait()
 		}
 	})
-	if s.requests.Load() != 4 || s.fetched.Load() != 4*window {
+	if s.requests.Load() != 4 || s.fetched.Load() != 4*(256<<10) {
 		t.Errorf("four windows took %d requests and %d bytes", s.requests.Load(), s.fetched.Load())
 	}
 }
@@ -341,9 +341,14 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAStalledRequestIsMadeAnewUntilClose(t *testing.T) {
+	stallUntilClose(t, Options{NoHedging: true})
+	stallUntilClose(t, Options{})
+}
+
+func stallUntilClose(t *testing.T, o Options) {
 	s := newStore(t, mib, 1)
 	synctest.Test(t, func(t *testing.T) {
-		c, f := s.open(t, Options{NoHedging: true})
+		c, f := s.open(t, o)
 		s.before = func(ctx context.Context) error {
 			if s.requests.Load() != 3 {
 				<-ctx.Done()
