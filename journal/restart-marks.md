@@ -57,6 +57,14 @@ Its disk and its marks agree, and both are old. The gate was safe against this, 
 The other run passed the gate, so it called every voter, or a majority of the others. What is left: the peers keep this on their own tmpfs, so it fails if each one that
 knew has rebooted or is out of reach. The documents tell the operator to delete the old marks.
 
+## A backup that has the tmpfs too
+
+"No backup can bring back a mark" was wrong: `tar` or `rsync` of a whole machine takes `/run` and `/dev/shm` along unless it is told not to. A reviewer put back
+both the disk and the marks, and the replica resumed without an acknowledged write. The peers notice nothing, because the marks have the same ID.
+
+A write gives a file one value as its time of modification and its time of change. A tool that restores the first cannot set the second. So a mark whose two times differ
+is ignored, which needs no clock and costs one call at the start. Recording the inode would miss a copy over the existing file. A copy that keeps no times is still not noticed.
+
 ## Evidence
 
 The model holds in 80,280 states for three replicas and two restarts, and in 7.5 million for a change from four to three. Four variants each break it. `resume_test.go` stages

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -88,6 +89,28 @@ func TestANodeThatHasRunOnAnotherMachineDoesNotResume(t *testing.T) {
 			b.memory = firstMachine
 		}
 	})
+}
+
+// A backup of the whole machine has the tmpfs too, so its marks agree with its disk.
+func TestMarksFromABackupDoNotResume(t *testing.T) {
+	t.Parallel()
+	wantTheGate(t, func(b *testNode) func() {
+		rollBack := b.backUp()
+		saved := t.TempDir()
+		copyTree(t, b.memory, saved)
+		return func() {
+			rollBack()
+			copyTree(t, saved, b.memory)
+		}
+	})
+}
+
+func copyTree(t *testing.T, from, to string) {
+	t.Helper()
+	output, err := exec.Command("cp", "-a", from+"/.", to).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 }
 
 func TestAReplicaBelowItsFloorDoesNotResume(t *testing.T) {

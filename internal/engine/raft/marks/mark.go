@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -53,11 +54,23 @@ func (d *Dir) Mark(shard ids.Shard, replica uint64) (*Mark, error) {
 	if err != nil {
 		return m, err
 	}
+	copied, err := wasCopied(m.file)
+	if err != nil || copied {
+		return m, err
+	}
 	err = binary.Read(m.file, binary.BigEndian, &m.record)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return m, nil
 	}
 	return m, err
+}
+
+// wasCopied reports whether a file was put back by a tool that keeps times, as tar and
+// rsync do. A write sets both of these times to one value, and a tool can set only one.
+func wasCopied(file *os.File) (bool, error) {
+	var stat syscall.Stat_t
+	err := syscall.Fstat(int(file.Fd()), &stat)
+	return stat.Mtim != stat.Ctim, err
 }
 
 // Recall returns what the replica's last run had in memory, if a log in this state
