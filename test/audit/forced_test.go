@@ -344,7 +344,7 @@ func (f *forcing) storm(nodes []*local.Process, forced []string) {
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
-		f.strike(f.random, targets[i%len(targets)], i%3 != 0)
+		f.strike(f.random, targets[i%len(targets)], i%2 == 1)
 		var paused []string
 		f.await("every shard answers", func() (all bool) { paused, all = f.status().forced(); return all })
 		f.expect("forced", "the shards that say why they are paused", paused, forced)
