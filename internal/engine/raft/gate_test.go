@@ -28,6 +28,7 @@ func oneSurvivor(t *testing.T) (cl *testCluster, a, b, c *testNode) {
 	rollBack := b.backUp()
 	b.start()
 	b.awaitRow("k", "old")
+	cl.settle(3) // until B has reached its floor, A and B are no majority
 	c.stop()
 	cl.write(0, "k", "acknowledged")
 	cl.stop(a, b)
