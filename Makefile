@@ -64,6 +64,14 @@ bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minu
 	$(STANDARD) stampede --rate 4000
 	$(STANDARD) purge --rate 4000 --count 1000000
 
+.PHONY: grid
+grid: build ## Hit a loaded cluster with each fault in turn (9 minutes; most faults need root); ARGS="--rest 120 killed" runs a part
+	@(for program in python3 setpriv unshare nsenter mount ip mkfs.ext4 gnuplot; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends python3 util-linux mount iproute2 e2fsprogs gnuplot-nox; } \
+		|| echo "install Python 3.9 or later, util-linux, iproute2, e2fsprogs and gnuplot; what lacks one of them is not run"
+	go build -o bin/probe ./lab/probe
+	python3 -B lab/faults/grid.py $(ARGS)
+
 plots: ## Draw docs/results/*.svg from the tables beside them, with gnuplot from Debian
 	@command -v gnuplot >/dev/null || { apt-get update && apt-get install -y --no-install-recommends gnuplot-nox; }
 	cd docs/results && gnuplot plots.gnuplot

@@ -111,7 +111,7 @@ func (n *Network) pump(dst io.Writer, src io.Reader, from, to string) {
 			if size == 0 && err != nil {
 				return
 			}
-			lag, _ := n.befalls(Lag)
+			lag, _ := n.befalls(Lag, from, to)
 			select {
 			case chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now().Add(lag)}:
 			case <-done:

@@ -75,6 +75,8 @@ type Noise struct {
 	Share  float64
 	// Delay is for the mishaps that make something late.
 	Delay time.Duration
+	// Party, if it is set, confines Lag to the streams to and from that party.
+	Party string
 }
 
 // A Mishap is a thing that can happen to a message.
@@ -170,12 +172,13 @@ func (n *Network) Close() {
 	}
 }
 
-// befalls draws whether a mishap happens now, and with what delay.
-func (n *Network) befalls(m Mishap) (time.Duration, bool) {
+// befalls draws whether a mishap happens now between some parties, and with what delay.
+func (n *Network) befalls(m Mishap, parties ...string) (time.Duration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, noise := range n.noises {
-		if noise.Mishap == m && n.random.Float64() < noise.Share {
+		applies := noise.Party == "" || slices.Contains(parties, noise.Party)
+		if noise.Mishap == m && applies && n.random.Float64() < noise.Share {
 			return noise.Delay, true
 		}
 	}

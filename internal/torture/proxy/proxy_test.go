@@ -59,11 +59,11 @@ func TestCallsSuffer(t *testing.T) {
 		"a reset on the way":  {cut: Cut{From: a, To: b, Reset: true}},
 		"silence on the way":  {cut: Cut{From: a, To: b}},
 		"silence coming back": {cut: Cut{From: b, To: a}, early: 1, total: 1},
-		"a lost request":      {noise: Noise{LoseRequest, 1, 0}},
-		"a lost reply":        {noise: Noise{LoseReply, 1, 0}, early: 1, total: 1},
-		"a late request":      {noise: Noise{DelayRequest, 1, time.Hour}, total: 1},
-		"a late reply":        {noise: Noise{DelayReply, 1, time.Hour}, early: 1, total: 1},
-		"a repeat":            {noise: Noise{Repeat, 1, time.Hour}, answered: true, early: 1, total: 2},
+		"a lost request":      {noise: Noise{Mishap: LoseRequest, Share: 1, Delay: 0}},
+		"a lost reply":        {noise: Noise{Mishap: LoseReply, Share: 1, Delay: 0}, early: 1, total: 1},
+		"a late request":      {noise: Noise{Mishap: DelayRequest, Share: 1, Delay: time.Hour}, total: 1},
+		"a late reply":        {noise: Noise{Mishap: DelayReply, Share: 1, Delay: time.Hour}, early: 1, total: 1},
+		"a repeat":            {noise: Noise{Mishap: Repeat, Share: 1, Delay: time.Hour}, answered: true, early: 1, total: 2},
 	} {
 		for way, prepare := range map[string]way{"plain": plainly, "on a trunk": onATrunk} {
 			t.Run(name+", "+way, func(t *testing.T) {
@@ -188,7 +188,7 @@ func TestTheStoreMisbehaves(t *testing.T) {
 	}
 	during := func(m Mishap, share float64, happened func() bool) {
 		t.Helper()
-		defer n.Disturb(Noise{m, share, time.Hour})()
+		defer n.Disturb(Noise{Mishap: m, Share: share, Delay: time.Hour})()
 		if !happened() {
 			t.Errorf("mishap %d did not happen", m)
 		}

@@ -1,0 +1,117 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/torture/proxy"
+)
+
+// The node stays in touch, so nothing but its measured speed can move its shards.
+func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
+	t.Parallel()
+	network := proxy.New(1, nil)
+	t.Cleanup(network.Close)
+	w := enter(t, localtest.Start(t, local.Options{
+		Dir:       memoryDir(t),
+		Nodes:     3,
+		Shards:    3,
+		Configure: func(_ int, c *config.Node) { c.CacheMiB = 32 },
+		Front: func(name, listen string) (string, error) {
+			if strings.HasPrefix(name, "node") {
+				return network.FrontNode(name, listen)
+			}
+			return "http://" + listen, nil
+		},
+	}))
+	snapshots := w.publishOnEveryShard()
+	stop := w.keepPinning(snapshots)
+	defer stop()
+
+	// The victim is measured by the other leaders, so it must not be the only one.
+	var victim *local.Process
+	eventually(w, "a sound node leads some of the shards in use, but not all", func() bool {
+		for _, victim = range w.cluster.Nodes() {
+			report := w.reportOf(victim)
+			led := shardsLed(report, cluster.IdleLoad)
+			if led > 0 && shardsLed(report, 0) < len(snapshots) && !report.Speed.Slow {
+				return true
+			}
+		}
+		return false
+	})
+
+	end := network.Disturb(proxy.Noise{Mishap: proxy.Lag, Share: 1, Delay: 100 * time.Millisecond, Party: victim.Name})
+	defer end()
+	eventually(w, "the delayed node knows that it is slow, and leads nothing", func() bool {
+		report := w.reportOf(victim)
+		return report.Speed.Slow && shardsLed(report, 0) == 0
+	})
+	for _, s := range snapshots {
+		w.restore(s)
+	}
+}
+
+// memoryDir returns a directory whose writes no other test can delay. A node counts as slow
+// only beside quick ones, and on a busy disk none is quick.
+func memoryDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "tidemark-test-")
+	check(t, err)
+	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+	return dir
+}
+
+// keepPinning pins and releases each snapshot until stop is called. It does not wait for
+// answers, because a shard with late answers would then have too little load to count as in use.
+func (w *world) keepPinning(snapshots []saved) (stop func()) {
+	running, cancel := context.WithCancel(w.ctx)
+	var wg sync.WaitGroup
+	pin := func(s saved) {
+		hold, err := w.host.Pin(w.ctx, s.Id)
+		if err == nil {
+			err = hold.Release(w.ctx)
+		}
+		if err != nil {
+			w.Error(err)
+			cancel()
+		}
+	}
+	wg.Go(func() {
+		for ticks := time.Tick(10 * time.Millisecond); running.Err() == nil; <-ticks {
+			for _, s := range snapshots {
+				wg.Go(func() { pin(s) })
+			}
+		}
+	})
+	return func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
+// reportOf asks a node directly, past its proxy.
+func (w *world) reportOf(node *local.Process) (report cluster.Report) {
+	w.Helper()
+	_, text := w.ask(http.DefaultClient, "GET", "http://"+node.Listen+"/cluster/status", "")
+	w.check(json.Unmarshal([]byte(text), &report))
+	return report
+}
+
+func shardsLed(report cluster.Report, leastLoad int) (count int) {
+	for _, replica := range report.Hosted {
+		if replica.Leads && replica.Load >= leastLoad {
+			count++
+		}
+	}
+	return count
+}
