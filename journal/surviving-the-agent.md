@@ -43,3 +43,11 @@ Refusing `WRITE` is not enough. The kernel copies the bytes into the page cache 
 ## Fencing the last boot
 
 On disk, a reboot and a clone look alike. Identifiers of the hardware alone fail for clones that copy them, and silence alone fails for an original whose agent is stopped. The agent needs both, and each has a planted bug. A holder that is heard twelve times is another machine's for good, so that its later silence cannot get it fenced.
+
+## A read can outlive its process
+
+We believed that the kernel keeps a thread until its request has an answer, and so gave up a waiting read only while `SIGKILL` was pending for its thread. That holds for direct reads. A page fault, however, sends its read in the background and waits for the page, and that wait can be killed. The read then stays behind and keeps the file open. On a fenced host it can never succeed, so the image was never released and the agent never took a new holder.
+
+The test of fencing had passed by luck: it kills its reader after 500 ms, which is just when the agent looks at the thread for the second time. On a busy machine it failed. A trace showed the thread in `folio_wait_bit_common` at two checks, and gone at all later ones.
+
+A read through the page cache now also ends when its thread has exited. Other threads that wait for the page read it again. We ask with signal 0 and do not trust a missing entry in `/proc`, which `hidepid` also causes, because failing the read of a live VM would crash it. A thread outside the agent's PID namespace has the ID 0, and its reads still wait until they succeed. `TestAReadThatOutlivesItsProcessKeepsNoHold` needs no luck, and fails without the change.

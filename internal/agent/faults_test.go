@@ -207,3 +207,40 @@ func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
 	h.open("vm", snapshot)
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }
+
+// The kernel reads ahead in the background, and keeps the file open until it has an answer.
+func TestAReadThatOutlivesItsProcessKeepsNoHold(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.openUnread("vm", w.push(files{"memory": noise(mib)}))
+	const readAhead = `import os, sys; os.posix_fadvise(os.open(sys.argv[1], os.O_RDONLY), 0, 4096, os.POSIX_FADV_WILLNEED)`
+	w.check(w.startReader("memory", "python3", "-c", readAhead, h.Path("vm", "memory")).exit.await())
+	h.close("vm")
+	w.eventually("the hold is released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+func TestAReadThatOutlivesItsProcessFailsNoOtherReader(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	h := w.startHost()
+	h.openUnread("vm", w.push(content))
+	const readAhead = `import os, sys, time
+for path in sys.argv[2:]:
+    os.posix_fadvise(os.open(path, os.O_RDONLY), 0, 4096, os.POSIX_FADV_WILLNEED)
+open(sys.argv[1], "w")
+time.sleep(600)`
+	started := filepath.Join(t.TempDir(), "started")
+	first := w.startReader("both files", "python3", "-c", readAhead, started, h.Path("vm", "memory"), h.Path("vm", "disk"))
+	w.eventually("the first reader has asked", func() bool {
+		_, err := os.Stat(started)
+		return err == nil
+	})
+	memory, disk := h.beginReads("vm")
+	memory.wantWaiting()
+	first.kill()
+	memory.wantWaiting()
+	disk.wantWaiting()
+	w.refusing.Store(false)
+	memory.want(content["memory"])
+	disk.want(content["disk"])
+}

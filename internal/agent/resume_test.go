@@ -84,7 +84,13 @@ func TestAWorkingSetThatStillServesIsNotStoredAgain(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost(noFill)
 	learnt := h.learn(w.push(files{"memory": noise(8 * mib), "state": noise(100)}), mib, 5*mib)
-	again := w.startHost(noFill).learn(learnt, mib)
+	second := w.startHost(noFill)
+	vm := second.resumeVM("vm", learnt)
+	// A fault that overtook the working set would have its neighbours pushed. The kernel
+	// may map those as well, and the VM would then have pages that the set lacks.
+	w.eventually("the working set is in the page cache", func() bool { return vm.isCached(mib) })
+	vm.touch(mib)
+	again := second.checkpoint("vm")
 	hold, err := w.sdk.Host(h.Status().Holder).Pin(w.ctx, again)
 	w.check(err)
 	chain, err := layer.Open(w.ctx, hold)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 var (
@@ -60,12 +62,14 @@ func processOf(thread uint32) int {
 // killCheckInterval is how often a waiting request looks whether its caller is being killed.
 const killCheckInterval = 250 * time.Millisecond
 
-// A callerContext ends only when the thread that made a request is being killed. The
+// A callerContext ends when the thread that made a request is being killed. The
 // kernel keeps that thread until it has an answer, so without this an outage of the
 // store would make a VMM unkillable. It costs nothing until somebody waits on it.
 type callerContext struct {
 	context.Context
 	thread uint32
+	// endsWithThread makes it end also when the thread has exited.
+	endsWithThread bool
 
 	mu       sync.Mutex
 	done     chan struct{} // made by the first call of Done
@@ -76,6 +80,16 @@ type callerContext struct {
 
 func newCallerContext(thread uint32) *callerContext {
 	return &callerContext{Context: context.Background(), thread: thread}
+}
+
+// newReaderContext returns the context of a read. The kernel fills its page cache in
+// the background, so such a read can outlive its thread, and it keeps the file open
+// until it has an answer. It is safe to fail it then, because the kernel reads the page
+// again for any other thread that wants it. It does not repeat a direct read.
+func newReaderContext(in *fuse.ReadIn) *callerContext {
+	c := newCallerContext(in.Pid)
+	c.endsWithThread = in.Flags&syscall.O_DIRECT == 0
+	return c
 }
 
 func (c *callerContext) Done() <-chan struct{} {
@@ -95,12 +109,12 @@ func (c *callerContext) Err() error {
 }
 
 func (c *callerContext) check() {
-	killed := isBeingKilled(c.thread)
+	abandoned := isBeingKilled(c.thread) || c.endsWithThread && hasExited(c.thread)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.finished:
-	case killed:
+	case abandoned:
 		c.err = context.Canceled
 		close(c.done)
 	default:
@@ -133,4 +147,19 @@ func isBeingKilled(thread uint32) bool {
 		}
 	}
 	return false
+}
+
+// hasExited reports whether a thread is certainly gone or a zombie. A thread that is
+// only hidden from the agent has not exited, and a failed read would crash its VM.
+func hasExited(thread uint32) bool {
+	if thread == 0 { // it is in a PID namespace that cannot be seen from here
+		return false
+	}
+	// Signal 0 is never delivered. Unlike /proc, it also finds other users' hidden threads.
+	err := syscall.Kill(int(thread), 0)
+	if err == syscall.ESRCH {
+		return true
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // if it fails, the next check tells
+	return strings.Contains(string(status), "\nState:\tZ")
 }

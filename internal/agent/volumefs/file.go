@@ -46,7 +46,7 @@ func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	ctx := newCallerContext(in.Pid)
+	ctx := newReaderContext(in)
 	defer ctx.finish()
 	buffer = buffer[:in.Size]
 	switch node := fs.node(in.NodeId).(type) {
