@@ -88,8 +88,8 @@ func TestAWorkingSetThatStillServesIsNotStoredAgain(t *testing.T) {
 	vm := second.resumeVM("vm", learnt)
 	// A fault that overtook the working set would have its neighbours pushed. The kernel
 	// may map those as well, and the VM would then have pages that the set lacks.
-	w.eventually("the working set is in the page cache", func() bool { return vm.isCached(mib) })
-	vm.touch(mib)
+	w.eventually("the working set is in the page cache", func() bool { return vm.isCached(mib, 5*mib) })
+	vm.touch(5 * mib) // a new list would have another order, and so other bytes
 	again := second.checkpoint("vm")
 	hold, err := w.sdk.Host(h.Status().Holder).Pin(w.ctx, again)
 	w.check(err)
