@@ -29,10 +29,7 @@ It picked the right machines under the benchmark, and also a sound one during th
 learn that it is still slow, and each new try cost more than the rest had saved. Near the peak it is worse: eight nodes could not
 do the work of twelve, and a slow cluster became a failing one. I had guessed that a leader's work was small beside the spare cores.
 
-## What might work
-
-Move one shard at a time, only to a node that says it has room, and keep a share on the slow node so that it can be measured.
-Until then, an operator should drain a machine whose `tidemark_call_seconds` stand out.
+That is where the first round left it. [The second try](#the-second-try-measure-the-followers) is below.
 
 ## On sound machines
 
@@ -52,3 +49,42 @@ In the audit at 7aed4f9, every answer to the client stopped within a few millise
 together 0.62 s later. The client went on starting calls meanwhile. Calls that began late in the gap ended with the rest, which looks like a queue
 that was held, and not like retransmission. I guessed that these machines' network does that by itself. But four of them, with a UDP echo and no
 Tidemark, had no silence of 100 ms in 8 minutes. So it is unexplained. The next step is to run such an echo, and capture packets, beside the real load.
+
+## The second try: measure the followers
+
+An outside test then showed the size of the problem. On six machines at 20,000 references a second, a typical second's p99 was 18 ms. One disk capped
+at 1,000 operations a second made it 3,700 ms, 40 ms of delay on one machine 128 ms, and 24 busy loops 243 ms. On sixty machines the balancer, which
+knew only committed bytes, gave the most starved machine more shards.
+
+### What to measure
+
+| Option | Verdict |
+|---|---|
+| A leader's own commits | The first try. It goes blind when the node stops leading. It stays for one case: what a commit takes beyond the quickest follower's answer, which is the leader's own disk. |
+| Each node probes its own timer, disk and network | Not built into the node. It takes three mechanisms, a sleeping thread is woken promptly even on a starved machine, and a probe adds to a disk that is already short. `lab/probe` does it beside benchmarks. |
+| How late a node acknowledges entries | Chosen. It is one number for disk, network and CPU, it costs no message, and a follower is measured as well as a leader. |
+
+A slow leader finds all its followers late, so a node's delay is the lower median of what its leaders say. Rounds are weighted by their length, because
+a caller is more likely to arrive during a long one. Each quarter second counts as at most three times the average, so that one stall moves nothing.
+
+### In a simulation
+
+`go test ./internal/cluster -v -run Simulated` runs the real placement against machines that are simple queues. A different tenth of them is slow in each of five
+minutes. The figures are the share of calls that are late, and the number of moves.
+
+| Machines, fault, load | By load alone | A slow node sheds everything | Not if it was just given more | And is patient with mild cases (kept) |
+|---|--:|--:|--:|--:|
+| 60, none, 60% | 0%, 0 | 0%, 37 | 0%, 11 | 0%, 15 |
+| 60, 40 ms, 60% | 10.2%, 0 | 1.10%, 556 | 0.52%, 305 | 0.52%, 312 |
+| 60, half the cores, 60% | 10.2%, 0 | 0.65%, 497 | 0.95%, 437 | 0.51%, 357 |
+| 20, half the cores, 60% | 9.6%, 0 | 0.36%, 109 | 0.32%, 96 | 0.42%, 93 |
+| 6, 40 ms, 60% | 15.9%, 0 | 2.82%, 47 | 0.95%, 30 | 1.20%, 31 |
+| 20, half the cores, 80% | 10.7%, 0 | 22.8%, 553 | 20.3%, 445 | **12.4%**, 241 |
+
+My first rule repeated the first round's mistake in a new form. An heir that was given two shards became slow, shed all five, and so on round the cluster.
+Hence a node that is late because its share has grown gives up only the excess. **Near the peak, moving is still a little worse than staying.** I set the test's
+limits from these results, after my first guesses had failed, so they guard against regressions and prove nothing.
+
+The simulation missed a second case, which the first run on real machines showed. An heir had already passed one shard on for balance,
+so it was no longer excused, and its cold cache kept it at 10.25 ms. It shed all four shards, and the p99 stayed over 100 ms for 20 s. In an overload at 40,000 a second, five of six nodes were called slow
+in turn. So a node that is only a little late now gets 2 s more, and when the typical delay is itself over 10 ms it takes ten times that.
