@@ -232,6 +232,12 @@ func (s seating) relief() []handover {
 	return nil
 }
 
+// mayRelieve reports whether a node may be given a shard to help a busier one. In a
+// quiet cluster any may, because that is how one on probation gets its share back.
+func (s seating) mayRelieve(url, busy string) bool {
+	return !s.busy || !s.unsettled[url] && s.speed[url].mayRelieve(s.speed[busy])
+}
+
 // worthMoving reports whether evening out two nodes is worth a cold cache. In a busy
 // cluster it is only if callers wait for the one, or the other is nearly unused.
 func (s seating) worthMoving(from, to string) bool {
@@ -251,7 +257,7 @@ func (s seating) chain(busy string) (chain []handover) {
 				continue
 			}
 			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {
-				if _, seen := via[url]; seen || url == busy || s.unsettled[url] || !s.speed[url].mayRelieve(s.speed[busy]) {
+				if _, seen := via[url]; seen || url == busy || !s.mayRelieve(url, busy) {
 					continue
 				}
 				via[url], queue = shard, append(queue, url)
