@@ -88,3 +88,48 @@ limits from these results, after my first guesses had failed, so they guard agai
 The simulation missed a second case, which the first run on real machines showed. An heir had already passed one shard on for balance,
 so it was no longer excused, and its cold cache kept it at 10.25 ms. It shed all four shards, and the p99 stayed over 100 ms for 20 s. In an overload at 40,000 a second, five of six nodes were called slow
 in turn. So a node that is only a little late now gets 2 s more, and when the typical delay is itself over 10 ms it takes ten times that.
+
+### On six machines
+
+Six 8-core machines with 18 shards, 200 million rows and page cache for about half, at 20,000 references a second from 2,000 clients, with full marks back to back.
+Each fault hit one machine for 25 s. **Each column is one run, and they were not alternated.** The old figures are the outside test's, on other machines and with shared clients.
+A cell has a typical second's pin p99 from 5 s after the fault began, the worst such second, and the slowest pin from the start, in ms.
+
+| Fault | 8dea747 | Sheds at once | Patient (kept) |
+|---|---|---|---|
+| None, in the 11 s before each fault | 18 | 31 to 46 | 30 to 58 |
+| Disk capped at 1,000 operations a second | 3,700; slowest over 5,000 | 106; 457; 1,004 | 33; 104; 1,679 |
+| 40 ms added to what it sends | 128; slowest 434 | 36; 66; 602 | **51**; 122; 537 |
+| 10 ms added | | | 47; 117; 251 |
+| 24 busy loops | 243; slowest 643 | 58; 81; 1,761 | 35; 59; 1,212 |
+| 5% of its packets lost | 24; slowest 187 | 47; 63; 326 | |
+| 20% lost | | | **58**; 122; 848 |
+| Killed | slowest 150 to 770 | | slowest **1,163** |
+| Frozen | the same | | slowest **578** |
+| Cut off | the same | | slowest 485 |
+| Two clean restarts, 10 s apart | | | slowest **618** |
+
+![The p99 of each second](../docs/results/slow.svg)
+
+No call missed its deadline during these faults, and no answer was wrong. The slow node handed over 1 to 2 s after a severe fault began, and no shard went back to it while the fault lasted, in the logs that I read.
+**The target, a p99 under 50 ms in every 10 s from 5 s on, is not met.** A slow machine is no longer felt in seconds, but this cluster had little room. With no fault its p99 was already
+30 to 58 ms, so the rate was well above the 60% of capacity that the target assumes, and five machines could not do the work of six within the limit. The faults hit fixed machines, and not always the hottest
+shard's leader. The probes saw no timer more than 19 ms late on any machine, so the stalls are ours. A busy node's profile is flat: 19% system calls, 16% point reads,
+12% marks and listings, and the tunnels between the machines took another 1.3 cores.
+
+Patience has a price. The first seconds of a slow disk are worse than they were, and they are what the slowest pin shows.
+
+**A run at 13,000 a second was worse, for a reason that is worth knowing.** My script had left five nodes down for two minutes, and the sixth then had to be rebuilt. It took all nine
+rebuilds at once, each needs room for a second copy of its shard, and with 6 GB free they filled the disk and failed each other, again and again, for the whole run.
+So some shards had only the slow node to make a majority with, and the typical second's p99 was 199 ms with 40 ms added, 198 with the slow disk, 102 with 20% loss and 35 with the busy loops. A second dead node then stopped those shards,
+as it must. After all six were killed at once and started, the p99 was over 50 ms for 9 s, and the slowest pin took 4.6 s. Two things are left to do:
+
+- A node should take rebuilds one or two at a time.
+- I suspect that a leader which has just restarted can serve its log only from its last flush. Flushes now come every 10 to 20 s, so a follower that is a minute behind would need a rebuild.
+
+At 40,000 a second, started cold, the cluster collapsed and served under a third. The load machines had 7 to 13% of their CPU left and one store refused requests, so that run does not show its capacity.
+
+### Gossip
+
+Sixty nodes on one busy machine never finished starting, and took its load average to 700. Every change of leader made each node fetch a report with all 180 member lists from each other node, up to fifty times a second, and work out
+every shard's leader after each. Reports now leave out lists that the caller has, leaders are worked out only after news, and the rest between requests grows with the cluster. I did not try sixty on one machine again.

@@ -29,6 +29,10 @@ set xlabel "seconds at 50,000 a second: killed at 71, rebuilt from 92 to 154"
 plot "rebuild.tsv" using 1:3 with lines title "p99", "" using 1:2 with lines title "median", \
      50 with lines dashtype 2 linecolor "black" notitle
 
+set output "slow.svg"
+set xlabel "seconds: 40 ms at 53, disk 98, CPU 143, 20% loss 188, 10 ms 233, killed 278, frozen 308, cut off 338, restarts 368"
+plot "slow.tsv" skip 1 using 1:2 with lines title "p99", 50 with lines dashtype 2 linecolor "black" notitle
+
 set output "machines.svg"
 unset logscale y
 set xlabel "catalog machines, 4 cores each"
