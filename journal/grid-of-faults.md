@@ -19,7 +19,10 @@ Faults of disks, networks and CPUs had been tried only on lent clusters, by hand
 **The first network faults were not what they said.** The UDP probe showed the right round trip, but at 1% loss the victim could not reach the store for
 20 s, and there were 232 misses. The kernel's early demultiplexing drops a forwarded packet that belongs to a local TCP socket, so the victim was
 cut off from the clients and the stores. The grid now turns that off, and checks at its start that an HTTP request is answered and delayed both ways.
-That run, of an earlier commit, also missed the goals of `cpu-mild` (66 ms), `rolling` (150 ms) and `beside-dead` (2,261 ms). The bug did not touch those faults, though `cpu-mild` came right after one that it did.
+That run, of an earlier commit, also missed the goals of `cpu-mild` (66 ms) and `rolling` (150 ms). The bug did not touch those faults, though `cpu-mild` came right after one that it did.
+
+**A pin was counted for the wrong fault.** One that arrived just before a kill was charged to the rolling restart that had ended long before, which
+then showed 252 ms instead of 38. The rows now begin and end a second earlier. The saved table was corrected from the same run's series.
 
 **Raft terms do not count leaders.** A restart can raise a term by millions. The grid counts the leaders that it sees.
 
@@ -32,4 +35,7 @@ node is forgotten when its callers slow down with it, and its delay then fell fr
 
 [One run](../docs/results/grid.tsv) of cf6b062, while other work kept the load average of the 32 cores between 50 and 480. There was no miss and no violation.
 All eight slow faults met their goal, with a worst p99 of 35 ms from 5 s. From 1 s, only the two kinds of loss and `cpu-mild` stayed under 50 ms.
-`frozen` (627 ms) and `rolling` (252 ms) missed their goals, and have not been profiled. With no fault at all the p99 was just under 50 ms, so repeat it on a quiet machine.
+`frozen` missed its goal (627 ms), and has not been profiled. With no fault at all the p99 was just under 50 ms, so repeat it on a quiet machine.
+
+As a control, 8dea747 ran at a load average of about 45. Its p99 from 5 s was 230 ms for `disk-mild`, 401 ms for `cpu-severe` and, on three nodes,
+85 ms for `delay-mild`. It met the goals of `disk-severe` (18 ms) and `cpu-mild` (44 ms). It was not tried with `delay-severe` or with loss.

@@ -150,7 +150,7 @@ class Cluster:
         crossings = 4  # two to connect, the request and the answer
         with network.disturbed(self.nodes[0], delay_ms):
             began = time.time()
-            answer = get(self.nodes[0].url + "/readyz")
+            answer = get(self.nodes[0].url + "/cluster/status")
             took_ms = 1000 * (time.time() - began)
         if answer is None or took_ms < crossings * delay_ms:
             raise NotRun("this kernel does not divert TCP as it should")

@@ -66,7 +66,8 @@ class Report:
         return row
 
     def row(self, trial):
-        points = [point for point in self.points if trial.first <= point["second"] < trial.end]
+        # A request that arrives just before a fault suffers from that one, and not from the one before.
+        points = [point for point in self.points if trial.first - 1 <= point["second"] < trial.end - 1]
         row = {"fault": trial.name, "violations": sum(point["violations"] for point in points)}
         if trial.not_run:
             return row | {"goal": "not run: " + trial.not_run}
@@ -75,8 +76,7 @@ class Report:
         row |= self.evidence(trial) | {
             "p99_from_5s": self.worst_p99(trial.first + 5, trial.end),
             "p99_from_1s": self.worst_p99(trial.first + 1, trial.end),
-            # A pin that arrived just before the fault may be the one that waits longest.
-            "slowest_pin": max(point["pin_max_ms"] for point in self.points if trial.first - 1 <= point["second"] < trial.end),
+            "slowest_pin": max(point["pin_max_ms"] for point in points),
             "misses": sum(point["misses"] for point in points),
             "leader_changes": self.cluster.leaders_seen(until) - self.cluster.leaders_seen(since),
             "moved_after_s": self.moved_after(trial),
