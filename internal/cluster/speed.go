@@ -28,6 +28,7 @@ const (
 	// probation afterwards, and for twice as long whenever that happens again.
 	firstProbation   = 30 * time.Second
 	longestProbation = 16 * time.Minute
+	longestTenure    = 20 * time.Second
 )
 
 // IdleLoad is the Load below which nobody waits for a shard, so that it is not measured.
@@ -183,7 +184,7 @@ func (s Speed) mayRelieve(other Speed) bool {
 // this many leaders in the last TenureWindow. A shard that makes any node slow would
 // otherwise go round and round, and find a cold cache each time.
 func Tenure(leaders int) time.Duration {
-	return time.Duration((leaders-1)*(leaders-1)) * 2 * time.Second
+	return min(time.Duration((leaders-1)*(leaders-1))*2*time.Second, longestTenure)
 }
 
 // TenureWindow is how long a change of leader is remembered.

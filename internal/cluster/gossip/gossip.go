@@ -30,6 +30,9 @@ const (
 	maxRest     = 200 * time.Millisecond // likewise, when they fail
 )
 
+// One report in rosterEvery has the roster although it has not changed.
+const rosterEvery = 64
+
 // Options configure Peers.
 type Options struct {
 	Self  Caller
@@ -282,6 +285,10 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (p *Peers) watch(ctx context.Context, url string) {
 	var last message
 	for pause := rest; ; {
+		// Two nodes that have forgotten each other meet again through a third one's roster.
+		if rand.N(rosterEvery) == 0 {
+			last.Roster = 0
+		}
 		var m message
 		asked := time.Now()
 		call, cancel := context.WithTimeout(ctx, patience)
