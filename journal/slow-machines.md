@@ -79,7 +79,7 @@ minutes. The figures are the share of calls that are late, and the number of mov
 | 60, half the cores, 60% | 10.2%, 0 | 0.65%, 497 | 0.95%, 437 | 0.51%, 357 |
 | 20, half the cores, 60% | 9.6%, 0 | 0.36%, 109 | 0.32%, 96 | 0.42%, 93 |
 | 6, 40 ms, 60% | 15.9%, 0 | 2.82%, 47 | 0.95%, 30 | 1.20%, 31 |
-| 20, half the cores, 80% | 10.7%, 0 | 22.8%, 553 | 20.3%, 445 | **12.4%**, 241 |
+| 20, half the cores, 80% | 10.7%, 0 | 22.8%, 553 | 20.3%, 445 | **13.9%**, 279 |
 
 My first rule repeated the first round's mistake in a new form. An heir that was given two shards became slow, shed all five, and so on round the cluster.
 Hence a node that is late because its share has grown gives up only the excess. **Near the peak, moving is still a little worse than staying.** I set the test's

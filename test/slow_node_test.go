@@ -18,8 +18,9 @@ import (
 )
 
 // The node stays in touch, so nothing but its measured speed can move its shards.
+// The test does not run beside the others, because a node counts as slow only if its peers
+// are quick, and dozens of clusters on one machine leave none that is.
 func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
-	t.Parallel()
 	network := proxy.New(1, nil)
 	t.Cleanup(network.Close)
 	w := enter(t, localtest.Start(t, local.Options{

@@ -179,7 +179,8 @@ func (v View) fitterThan(shard ids.Shard, leader string) []string {
 		return urls
 	}
 	node := v.Nodes[leader]
-	if r := node.Hosted[shard]; r.Load < IdleLoad || !r.Tenured {
+	// A slow leader commits less, so its shards look less used than they are.
+	if r := node.Hosted[shard]; r.Load < IdleLoad/4 || !r.Tenured {
 		return nil
 	}
 	return slices.DeleteFunc(urls, func(url string) bool { return !v.Nodes[url].Speed.outpaces(node.Speed) })

@@ -74,7 +74,8 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	if !late {
 		h.lateSince = now
 	}
-	if h.overloaded(now, v.share(self), late) || !late {
+	// Balance can take nothing from a node that has only one shard.
+	if h.overloaded(now, v.share(self), late) && v.leadsInUse(self) > 1 || !late {
 		h.doubtedSince = now
 	}
 	// A node that is only a little late is often just warming its cache.
@@ -83,7 +84,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		patience = 0
 	}
 	h.slow = late && (h.slow || now.Sub(h.doubtedSince) > patience)
-	if h.slow && !h.blamed && v.leadsInUse(self) {
+	if h.slow && !h.blamed && v.leadsInUse(self) > 0 {
 		if now.Sub(h.until) > longestProbation {
 			h.probation = 0
 		}
@@ -160,13 +161,14 @@ func lowerMedian(delays []time.Duration) time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
-func (v View) leadsInUse(url string) bool {
+// leadsInUse counts the shards that a node leads and somebody uses.
+func (v View) leadsInUse(url string) (count int) {
 	for _, r := range v.Nodes[url].Hosted {
 		if r.Leads && r.Load >= IdleLoad {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // outpaces reports whether a node has room for the work of one that callers wait for.

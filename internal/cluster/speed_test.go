@@ -95,7 +95,8 @@ func TestWhenALateNodeCountsAsSlow(t *testing.T) {
 	}{
 		{"far behind", "ab:10 ba:10", 50 * ms, 2 * ms, time.Second},
 		{"a little behind", "ab:10 ba:10", 12 * ms, 2 * ms, mildPatience + time.Second},
-		{"with more than its share", "ab:20 ba:10", 50 * ms, 2 * ms, longestExcuse},
+		{"with more than its share", "ab:10 ab:10 ba:10", 50 * ms, 2 * ms, longestExcuse},
+		{"with one heavy shard", "ab:20 ba:10", 50 * ms, 2 * ms, time.Second},
 		{"in an overloaded cluster", "ab:10 ba:10", 100 * ms, 20 * ms, time.Hour},
 	} {
 		v := seated(strings.Fields(test.shards)...)
