@@ -38,6 +38,21 @@ In the last six runs the backlog's age changed by between -0.06 and 0.14 s, so i
 One decision now condemns a layer together with the ancestors that only it kept ([deleting-needs-proof.md](deleting-needs-proof.md)),
 so a chain costs one commit instead of one for each layer. Keeping several batches in flight was not built.
 
+**Measured, the collector is slower than it was.** The two versions took turns on one 32-core machine, at 8,000 references a second
+([commands and latencies](../docs/benchmarks.md#a8be79c-against-8dea747)).
+
+| | 8dea747 | a8be79c |
+|---|--:|--:|
+| A purge of 250,000 real layers, in layers a second | 34,055, 38,018, 39,526 | 21,830, 29,238, 25,415 |
+| Pin p99 during it, in ms | 19, 18, 16 | 36, 23, 34 |
+| 60-deep chains gone, p50 in s | 0.82, 0.72, 0.82 | 1.53, 1.43, 1.53 |
+| The same, p99 | 1.03, 0.83, 1.03 | 1.74, 1.64, 1.85 |
+| Ordinary garbage gone, p99 in s | 0.27, 0.26, 0.27 | 1.28, 1.27, 1.28 |
+
+Both versions are over 20,000 layers a second and under 5 s. A million layers were not tried, and 8dea747's figure here is three times what 7aed4f9 made with a million
+among 20 million rows, so that target is not shown. The causes were not told apart. A busy shard now commits at most every 5 ms, and the collector still waits for each commit, which may explain the purge.
+It cannot explain a whole second more for ordinary garbage, which is the same in every run and so looks like a fixed wait.
+
 ## Late uploads
 
 The collector lists the keys of recently issued layers by themselves (`reconcileRecent`), which it has to do for the ownership
