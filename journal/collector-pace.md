@@ -51,7 +51,8 @@ so a chain costs one commit instead of one for each layer. Keeping several batch
 
 Both versions are over 20,000 layers a second and under 5 s. A million layers were not tried, and 8dea747's figure here is three times what 7aed4f9 made with a million
 among 20 million rows, so that target is not shown. The causes were not told apart. A busy shard now commits at most every 5 ms, and the collector still waits for each commit, which may explain the purge.
-It cannot explain a whole second more for ordinary garbage, which is the same in every run and so looks like a fixed wait.
+It cannot explain a whole second more for ordinary garbage, which is the same in every run. That fits the new rule that a deletion waits for the
+ownership record, which is written once a second ([deleting-needs-proof.md](deleting-needs-proof.md)).
 
 ## Late uploads
 
