@@ -49,7 +49,8 @@ type Options struct {
 type Peers struct {
 	opts    Options
 	leaders atomic.Pointer[map[ids.Shard]string]
-	hinting sync.Mutex // keeps an older set of leaders from replacing a newer
+	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // members, for readers that take no lock
+	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
 
 	mu      sync.Mutex
 	peers   map[string]*peer
@@ -91,6 +92,7 @@ func Open(opts Options) (*Peers, error) {
 		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
 	}
 	p.leaders.Store(new(map[ids.Shard]string))
+	p.lists.Store(new(p.members))
 	p.meet(opts.Seeds...)
 	return p, p.recall()
 }
@@ -155,6 +157,7 @@ func (p *Peers) learn(shard ids.Shard, members cluster.Members) {
 	if members.Supersedes(p.members[shard]) {
 		p.members = maps.Clone(p.members)
 		p.members[shard] = members
+		p.lists.Store(new(p.members))
 		p.roster++
 		p.meet(slices.Collect(maps.Values(members.Voters))...)
 		p.meet(slices.Collect(maps.Values(members.Learners))...)
@@ -172,10 +175,18 @@ func (p *Peers) meet(urls ...string) {
 }
 
 // Members returns the latest list of every shard. The caller must not change it.
-func (p *Peers) Members() map[ids.Shard]cluster.Members {
+// It takes no lock, because every Raft message asks.
+func (p *Peers) Members() map[ids.Shard]cluster.Members { return *p.lists.Load() }
+
+// Removed returns the nodes that have been ordered removed.
+func (p *Peers) Removed() map[string]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.members
+	removed := map[string]bool{}
+	for url, order := range p.orders {
+		removed[url] = order.Duty == cluster.Removed
+	}
+	return removed
 }
 
 // URLs returns the known nodes, this one included, in order.

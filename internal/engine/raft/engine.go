@@ -284,8 +284,9 @@ const gossipLag = 200 * time.Millisecond
 // Nodes implements engine.Engine.
 func (e *Engine) Nodes() []string {
 	lists := cluster.View{Members: e.peers.Members()}
+	removed := e.peers.Removed()
 	return slices.DeleteFunc(e.peers.URLs(), func(url string) bool {
-		return e.peers.Duty(url) == cluster.Removed && len(lists.ShardsOn(url)) == 0
+		return removed[url] && len(lists.ShardsOn(url)) == 0
 	})
 }
 
