@@ -137,3 +137,28 @@ The stricter factor has a price too. The end-to-end test of a delayed node faile
 
 Sixty nodes on one busy machine never finished starting, and took its load average to 700. Every change of leader made each node fetch a report with all 180 member lists from each other node, up to fifty times a second, and work out
 every shard's leader after each. Reports now leave out lists that the caller has, leaders are worked out only after news, and the rest between requests grows with the cluster. I did not try sixty on one machine again.
+
+### On sixty machines
+
+Sixty 4-core machines with 180 shards, eight stores and ten load machines. Loading 2 billion rows took 805 s, where 8dea747 had taken 387. **No rate was held.** Each row is one short run with 95% pins and
+full marks back to back, as one of the ten load machines saw it. None reported a violation.
+
+| References a second | Clients | Pin p50, ms | Pin p99, ms | Notes |
+|--:|--:|--:|--:|---|
+| 80,000 | 20,000 | | | It collapsed in the first seconds, with the load machine that I looked at out of CPU. Nodes had 4,400 to 5,500 files open. |
+| 40,000 | 2,000 | 84 | 696 | |
+| 40,000 | 2,000 | | 545 to 623 in each 10 s | After the fix below, and a kill and start of all nodes |
+| 40,000 | 40 | | 171 to 189 in each 10 s | |
+| 40,000 | 20 | 20 | 126 | These clients are busy enough to call leaders directly. |
+
+The outside test of 8dea747 had 9 and 70 ms at 40,000, with shared connections. So **sixty machines are no better than before, and probably worse.** The p99 falls with the number of clients, which
+points at the relay that hosts now use ([connections.md](connections.md)), or at their probes. I did not separate the two. A node used about 2 of its 4 cores, the tunnels one more, and the probes showed round trips
+of 10 to 20 ms between nodes. An empty node used 0.5 to 0.63 cores with its marks running back to back; I did not measure one between marks.
+
+Two faults showed only at this size.
+
+- **A queue for one lock.** A host whose call is late asks a node for the topology. That took gossip's lock once for each node, and every Raft message took it too. Two nodes stopped answering their status, and one had over 600 goroutines
+  waiting for it. A topology now takes it a few times, and a Raft message never. That did not improve the p99.
+- **After all nodes were killed and started, nothing was deleted until the load ended,** five minutes later. It then recovered by itself within a minute. The wait after a cold start ends when all shards have confirmed their
+  records at once, each after 30 s under one leader, and they are asked one by one. Under load some leader of the 180 had probably always just moved, or the round took too long. This is safe, and **not fixed**: remembering a
+  confirmation changes the protocol, which has to go through the model first.
