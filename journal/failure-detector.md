@@ -100,3 +100,9 @@ took 3.4 to over 5 s, a crash of all nodes 9 s or more to work off, and a kill o
 - The nodes use 8 to 16% more CPU than 8dea747 did. How much of that is the flushes and the marks is not known.
 - The idle cost is about the same, where I had expected half. Its profile is flat: a third is Go's scheduler, and the rest is spread over ticks, pulses and background work.
 - A node that is cut off, and a machine lost for good at 80% of capacity, were not measured.
+
+## The timeout went back to 300 ms
+
+With 150 ms, the conformance suite's large batch cost its shard the leader in two of about eight runs under the race detector. The likely cause is that pulses share a connection with the entries, and wait
+while a large one is encoded, sent and decoded. I first blamed a move for balance, and a reviewer showed that it was another shard's. The timeout is now 300 to 600 ms, and twelve runs passed. **All figures for frozen and cut-off
+nodes, here and elsewhere, were taken with 150 ms, and will be about 150 ms worse.** A killed node is noticed by its hang-up, as before. Pulses on a connection of their own would allow the short timeout again.

@@ -135,8 +135,9 @@ func TestACertainLossWaitsForTheOperator(t *testing.T) {
 	b.wantStalled("was committed")
 }
 
+// It runs alone. A panic has every replica in the process check its workers, which
+// would restart one that another test has hung on purpose.
 func TestAPanicInDragonboatStopsOnlyItsReplica(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
 	c.start(c.nodes...)
 	c.settle(3)

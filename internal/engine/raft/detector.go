@@ -12,8 +12,8 @@ import (
 const (
 	// A follower suspects its leader after twice the longest silence that has lately
 	// ended well, within these bounds. So a busy machine gets more time.
-	shortestSilence = 150 * time.Millisecond
-	longestSilence  = 300 * time.Millisecond
+	shortestSilence = 300 * time.Millisecond
+	longestSilence  = 600 * time.Millisecond
 	silenceMemory   = 30 * time.Second
 
 	// It stands within this long of that, so that two followers seldom do at once.
