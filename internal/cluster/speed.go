@@ -28,7 +28,8 @@ const (
 	// probation afterwards, and for twice as long whenever that happens again.
 	firstProbation   = 30 * time.Second
 	longestProbation = 16 * time.Minute
-	longestTenure    = 20 * time.Second
+	// No slow leader keeps a shard for longer than this because of its Tenure.
+	longestTenure = 20 * time.Second
 )
 
 // IdleLoad is the Load below which nobody waits for a shard, so that it is not measured.
@@ -71,11 +72,14 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
 	}
 	late := measured.Delay > limit
+	share := v.share(self)
 	if !late {
 		h.lateSince = now
+		h.share += (share - h.share) / shareMemory
 	}
 	// Balance can take nothing from a node that has only one shard.
-	if h.overloaded(now, v.share(self), late) && v.leadsInUse(self) > 1 || !late {
+	excused := h.overloaded(now, share) && v.leadsInUse(self) > 1
+	if excused || !late {
 		h.doubtedSince = now
 	}
 	// A node that is only a little late is often just warming its cache.
@@ -103,10 +107,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 // overloaded reports whether the node has been given more work than it was carrying.
 // If that makes it late, balance takes the excess away. If it gave up all its shards,
 // it would overload its heirs, and they theirs.
-func (h *SpeedHistory) overloaded(now time.Time, share float64, late bool) bool {
-	if !late {
-		h.share += (share - h.share) / shareMemory
-	}
+func (h *SpeedHistory) overloaded(now time.Time, share float64) bool {
 	return share > max(h.share, 1)*overload && now.Sub(h.lateSince) < longestExcuse
 }
 
