@@ -43,6 +43,8 @@ type node struct {
 	heard   time.Time // its last reply of any kind
 	probed  time.Time // when the last probe was sent
 	probing bool
+
+	mismatch *mismatch // why the last call or probe failed, if it was for that
 }
 
 func (r *Router) node(url string) *node {

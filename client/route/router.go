@@ -62,6 +62,7 @@ type attempt struct {
 
 	request   proto.Message
 	unfit     bool // the request could not be encoded
+	mismatch  *mismatch
 	relayedTo string
 }
 
@@ -83,14 +84,14 @@ type observer struct{ http *http.Client }
 func (o observer) Do(req *http.Request) (*http.Response, error) {
 	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
-		return o.http.Do(req) // a probe, or the dial of a trunk
+		return o.send(req) // a probe, or the dial of a trunk
 	}
 	// When a request cannot be encoded, Connect sends an empty one in its place.
 	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
 		a.unfit = true
 		return nil, errors.ErrUnsupported
 	}
-	resp, err := o.http.Do(req)
+	resp, err := o.send(req)
 	if err == nil {
 		a.relayedTo = resp.Header.Get(api.LeaderHeader)
 	}
@@ -169,7 +170,11 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		resp, err := send(a.client, a, req)
 		cut := context.Cause(a)
 		refused := refusal(err, a.unfit)
+		a.mismatch, _ = errors.AsType[*mismatch](err)
 		r.end(a, err == nil, refused != nil, cut != nil)
+		if a.mismatch != nil {
+			refused = r.misconfigured()
+		}
 		switch {
 		case err == nil:
 			return resp, nil
@@ -237,6 +242,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 		a.node.heard, a.node.down = now, false
 	case !cut:
 		a.node.down = true
+		a.node.mismatch = a.mismatch
 	}
 	if a.lane == mostCalls && now.Sub(a.started) > slowCall {
 		r.avoidRelay(a.node)

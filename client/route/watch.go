@@ -141,6 +141,7 @@ func (r *Router) probe(n *node, now time.Time) {
 			n.heard = time.Now()
 		}
 		n.down = n.heard.Before(now)
+		n.mismatch, _ = errors.AsType[*mismatch](err)
 		if err != nil {
 			return
 		}

@@ -31,7 +31,7 @@ func init() {
 			a.row("\n" + lack)
 		}
 		for _, problem := range status.Problems {
-			a.row("\nPROBLEM: " + problem.What)
+			a.row(styled{red, "\nPROBLEM: " + problem.What})
 			a.row(problem.Advice)
 		}
 		err = a.object(status, nil)

@@ -63,7 +63,7 @@ func reportExit(cmd *cobra.Command, err error) int {
 	if !commandRan {
 		err = fmt.Errorf("%w: %w", errUsage, err)
 	}
-	fmt.Fprintln(os.Stderr, "tidemark:", escapeLines(err.Error()))
+	fmt.Fprintln(os.Stderr, paletteFor(os.Stderr).paint(red, "tidemark:"), escapeLines(err.Error()))
 	if errors.Is(err, errUsage) {
 		fmt.Fprintf(os.Stderr, "See `%s --help`.\n", cmd.CommandPath())
 	}

@@ -41,7 +41,7 @@ After a restore or force-start it first waits for the shards to settle.`,
 		if err := settleIfNeeded(ctx, cmd, r); err != nil {
 			return err
 		}
-		r.row("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "UNACCOUNTED", "READ", "PROBLEMS")
+		r.heading("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "UNACCOUNTED", "READ", "PROBLEMS")
 		checks, err := onEveryShard(ctx, r, func(shard uint32) (*api.CheckResponse, error) {
 			return r.Raw().Check(ctx, &api.CheckRequest{Shard: shard, Sample: int64(count), SampleAll: sample == "all", ReadWhole: whole})
 		}, func(c *api.CheckResponse) []any {

@@ -31,7 +31,7 @@ them all, and then this. It shows what was found, and gives up only that.`,
 		if _, err := r.Raw().Settle(ctx, &api.SettleRequest{}); err != nil {
 			return err
 		}
-		r.row("SHARD", "MISSING LAYERS", "UNACCOUNTED OBJECTS", "THEIR SIZE")
+		r.heading("SHARD", "MISSING LAYERS", "UNACCOUNTED OBJECTS", "THEIR SIZE")
 		shards, err := onEveryShard(ctx, r, func(shard uint32) (*api.Losses, error) {
 			status, err := r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
 			return status.GetLosses(), err

@@ -18,7 +18,7 @@ func init() {
 		Args:    cobra.NoArgs,
 	}
 	newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		r.row("SHARD", "SCANNED", "GARBAGE", "SIZE", "EXAMPLES")
+		r.heading("SHARD", "SCANNED", "GARBAGE", "SIZE", "EXAMPLES")
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.DryRunMarkResponse, error) {
 			return r.Raw().DryRunMark(ctx, &api.DryRunMarkRequest{Shard: shard})
 		}, func(m *api.DryRunMarkResponse) []any {

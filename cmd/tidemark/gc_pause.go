@@ -19,7 +19,7 @@ deletions that was already under way may still land. All other work goes on.`,
 		Args:    cobra.NoArgs,
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		r.row("SHARD", "COLLECTOR")
+		r.heading("SHARD", "COLLECTOR")
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.PauseCollectorResponse, error) {
 			return r.Raw().PauseCollector(ctx, &api.PauseCollectorRequest{Shard: shard, Reason: reason})
 		}, func(*api.PauseCollectorResponse) []any { return []any{"paused"} })

@@ -26,7 +26,7 @@ missing layers.`,
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
 		resume := func(ctx context.Context) error {
-			r.row("SHARD", "COLLECTOR")
+			r.heading("SHARD", "COLLECTOR")
 			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
 				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored})
 			}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })

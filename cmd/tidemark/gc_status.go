@@ -18,7 +18,7 @@ func init() {
 		Args: cobra.NoArgs,
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		r.row("SHARD", "LAYERS", "SIZE", "SNAPSHOTS", "HOLDS", "PROPOSED", "CONDEMNED", "OLDEST", "RECLAIMED", "MARKS", "COLLECTOR")
+		r.heading("SHARD", "LAYERS", "SIZE", "SNAPSHOTS", "HOLDS", "PROPOSED", "CONDEMNED", "OLDEST", "RECLAIMED", "MARKS", "COLLECTOR")
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
 			return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
 		}, func(c *api.GetCollectorResponse) []any {

@@ -12,9 +12,9 @@ func arrangeHelp() {
 	root.Example = `  tidemark up --dir demo
   export TIDEMARK_CLUSTER=demo/cluster.json     # in another shell
   tidemark restore $(tidemark push disk=rootfs.img) vm1`
-	snapshotGroup.SuggestFor = []string{"list", "ls", "delete", "rm"}
+	snapshotGroup.SuggestFor = []string{"list", "delete"}
 	for _, group := range []struct{ title, commands string }{
-		{"Snapshots and their files:", "push restore attach squash snapshot name prune"},
+		{"Snapshots and their files:", "ls rm push restore attach squash snapshot name prune"},
 		{"Snapshots as writable files, on a host that runs VMs:", "agent volume"},
 		{"Layers and holds, as a host's agent uses them:", "register heartbeat pin holds release read add seal publish layer"},
 		{"Running a cluster:", "up serve store certs doctor node backup force-start"},

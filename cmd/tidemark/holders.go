@@ -25,7 +25,7 @@ A HOST includes its parts, such as HOST/cli, which has the holds of its commands
 		Args: cobra.MaximumNArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		r.row("HOLDER", "HOST", "BOOT ID", "STATE", "DETAILS")
+		r.heading("HOLDER", "HOST", "BOOT ID", "STATE", "DETAILS")
 		for h, err := range r.MachineHolders(ctx, strings.Join(args, "")) {
 			if err == nil && (h.Suspect || !suspects) {
 				state, details := holderState(h)

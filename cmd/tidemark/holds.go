@@ -16,7 +16,7 @@ func init() {
 		Args:    cobra.NoArgs,
 	}
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		r.row("HOLD", "LAYER", "TOKEN")
+		r.heading("HOLD", "LAYER", "TOKEN")
 		return printAll(&r.printer, r.host().Holds(ctx), func(h *api.Hold) []any {
 			return []any{h.Id, h.Layer, h.Token}
 		})

@@ -28,7 +28,7 @@ one that it was cloned from, end it with tidemark release.`,
 			return err
 		}
 		paths, failed := journalsIn(dir, func(string) bool { return true })
-		r.row("HOLD", "LAYER", "ATTACHED", "ADDRESS", "JOURNAL")
+		r.heading("HOLD", "LAYER", "ATTACHED", "ADDRESS", "JOURNAL")
 		for _, path := range paths {
 			kept, err := r.recoverJournal(ctx, path, nil)
 			failed = errors.Join(failed, err)

@@ -18,7 +18,7 @@ func init() {
 		Args: cobra.MaximumNArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		r.row("NAME", "SNAPSHOT")
+		r.heading("NAME", "SNAPSHOT")
 		return printAll(&r.printer, r.Names(ctx, strings.Join(args, ""), ""), func(n *api.Name) []any {
 			return []any{n.Name, n.Snapshot}
 		})

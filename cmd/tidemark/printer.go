@@ -21,11 +21,24 @@ import (
 // A printer writes a result either as aligned text or as the API's own JSON.
 // A command describes both, and the one that was not asked for is dropped.
 type printer struct {
-	json  bool
-	table *tabwriter.Writer
+	json    bool
+	table   *tabwriter.Writer
+	palette palette
 }
 
-func (p *printer) open(out io.Writer) { p.table = tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
+func (p *printer) open(out io.Writer) {
+	p.table = tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	p.palette = paletteFor(out)
+}
+
+// heading prints the first row of a table.
+func (p *printer) heading(titles ...string) {
+	cells := make([]any, len(titles))
+	for i, title := range titles {
+		cells[i] = styled{bold, title}
+	}
+	p.row(cells...)
+}
 
 // row prints a line of text. One with a single cell ends the table above it, and
 // one that starts with a line break gets a blank line before it. All other
@@ -41,7 +54,8 @@ func (p *printer) row(cells ...any) {
 			fmt.Fprintln(p.table)
 			text = text[1:]
 		}
-		texts[i] = escapeLine(text)
+		// The table counts escape codes as text, so every cell gets codes of the same length.
+		texts[i] = p.palette.paint(styleOf(cell), escapeLine(text))
 	}
 	fmt.Fprintln(p.table, strings.Join(texts, "\t"))
 }
@@ -80,7 +94,7 @@ func printAll[T proto.Message](p *printer, items iter.Seq2[T, error], cells func
 }
 
 func (p *printer) layers(layers ...*api.Layer) {
-	p.row("LAYER", "PARENT", "KIND", "SIZE", "STATE", "SHA-256")
+	p.heading("LAYER", "PARENT", "KIND", "SIZE", "STATE", "SHA-256")
 	for _, l := range layers {
 		state := strings.ToLower(strings.TrimPrefix(l.State.String(), "LAYER_STATE_"))
 		p.row(l.Id, l.Parent, l.Spec.GetKind(), byteCount(l.Spec.GetSize()), state, l.Spec.GetSha256())

@@ -58,7 +58,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		ctx, cancel := r.limit(cmd.Context())
 		defer cancel()
 		err := errors.Join(run(ctx, r, args), r.table.Flush())
-		if errors.Is(err, api.Unavailable) && r.credential == nil && strings.HasPrefix(r.nodes[0], "https:") {
+		if errors.Is(err, api.Unauthenticated) && r.credential == nil && strings.HasPrefix(r.nodes[0], "https:") {
 			err = fmt.Errorf("%w\na node with TLS wants --credential or TIDEMARK_CREDENTIAL", err)
 		}
 		// After Ctrl-C too, so that a request which was cut short leaves no hold.

@@ -15,15 +15,22 @@ import (
 )
 
 func init() {
+	snapshotGroup.AddCommand(deleteCommand("delete"))
+	root.AddCommand(deleteCommand("rm"))
+}
+
+func deleteCommand(name string) *cobra.Command {
 	var named bool
 	cmd := &cobra.Command{
-		Use:   "delete SNAPSHOT...",
+		Use:   name + " SNAPSHOT...",
 		Short: "Delete snapshots",
 		Long: `Delete removes snapshots for good. Their layers go within seconds, except those
 that another snapshot or a hold still needs. Given a name, it removes that name
-and its snapshot. A snapshot with any other name is refused, unless --named.`,
-		Example: `  tidemark snapshot delete $SNAPSHOT python:3.11
-  tidemark snapshot list --namespace ci --json | jq -r .id | xargs tidemark snapshot delete --yes`,
+and its snapshot. A snapshot with any other name is refused, unless --named.
+
+"tidemark rm" and "tidemark snapshot delete" are the same.`,
+		Example: `  tidemark rm $SNAPSHOT python:3.11
+  tidemark ls --namespace ci --json | jq -r .id | xargs tidemark rm --yes`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
@@ -56,7 +63,7 @@ and its snapshot. A snapshot with any other name is refused, unless --named.`,
 	})
 	r.asksFirst(cmd)
 	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
-	snapshotGroup.AddCommand(cmd)
+	return cmd
 }
 
 // A deletion is a snapshot, and the names that the user agreed to lose with it.

@@ -7,37 +7,61 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/certs"
 )
 
 func init() {
+	snapshotGroup.AddCommand(listCommand("list"))
+	root.AddCommand(listCommand("ls"))
+}
+
+func listCommand(name string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "list",
-		Short: "List the snapshots of a namespace, with their sizes and names",
+		Use:   name,
+		Short: "List snapshots, with their sizes and names",
 		Long: `List shows snapshots shard by shard. A size is that of the whole chain, so a layer
-that several snapshots share counts in each.`,
-		Example: `  tidemark snapshot list
-  tidemark snapshot list --namespace ci --label image=python --json`,
+that several snapshots share counts in each. Without --namespace, a user sees all of
+their namespaces, and anybody else sees "default".
+
+"tidemark ls" and "tidemark snapshot list" are the same.`,
+		Example: `  tidemark ls
+  tidemark ls --namespace ci --label image=python --json`,
 		Args: cobra.NoArgs,
 	}
 	query := selectsSnapshots(cmd)
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		namespaces := []string{query.Namespace}
+		if !cmd.Flags().Changed("namespace") && r.credential != nil && r.credential.Role == certs.User {
+			namespaces = r.credential.Namespaces
+		}
 		names, err := r.namesOf(ctx, "")
 		if err != nil {
 			return err
 		}
-		r.row("SNAPSHOT", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
-		for s, err := range r.Find(ctx, *query) {
-			if err == nil {
-				r.row(s.Id, s.Head, timeOf(s.CreatedUnixMs), s.Depth, byteCount(s.Size), strings.Join(names[s.Id], ","), labelList(s.Labels))
-				err = r.object(s, map[string]any{"names": append([]string{}, names[s.Id]...)})
-			}
-			if err != nil {
+		r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
+		for _, namespace := range namespaces {
+			query.Namespace = namespace
+			if err := r.listSnapshots(ctx, *query, names); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	snapshotGroup.AddCommand(cmd)
+	return cmd
+}
+
+func (r *remote) listSnapshots(ctx context.Context, query client.Query, names map[string][]string) error {
+	for s, err := range r.Find(ctx, query) {
+		if err != nil {
+			return err
+		}
+		called := styled{green, strings.Join(names[s.Id], ",")}
+		r.row(s.Id, s.Namespace, s.Head, timeOf(s.CreatedUnixMs), s.Depth, byteCount(s.Size), called, labelList(s.Labels))
+		if err := r.object(s, map[string]any{"names": append([]string{}, names[s.Id]...)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectsSnapshots gives cmd the flags that fill in a query.

@@ -42,7 +42,7 @@ there is any, it exits with 1.`,
 		if err := errors.Join(troubles...); err != nil {
 			return fmt.Errorf("this needs attention:\n%v", err)
 		}
-		r.row("\nAll is well.")
+		r.row(styled{green, "\nAll is well."})
 		return nil
 	})
 	root.AddCommand(cmd)
@@ -50,11 +50,11 @@ there is any, it exits with 1.`,
 
 func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 	r.row("")
-	r.row("NODE", "ZONE", "DUTY", "VERSION", "REPLICAS READY", "LAG")
+	r.heading("NODE", "ZONE", "DUTY", "VERSION", "REPLICAS READY", "LAG")
 	for _, n := range nodes {
 		zone, duty := cmp.Or(n.Zone, "-"), cmp.Or(n.Duty, "in service")
 		if n.Error != "" {
-			r.row(n.Url, zone, duty, "no answer", "-", "-")
+			r.row(n.Url, zone, duty, styled{red, "no answer"}, "-", "-")
 			troubles = append(troubles, fmt.Errorf("node %s: %s", n.Url, n.Error))
 			continue
 		}
@@ -67,18 +67,22 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 				troubles = append(troubles, fmt.Errorf("shard %d on %s: %s", replica.Shard, n.Url, cmp.Or(replica.Why, "it is catching up")))
 			}
 		}
-		r.row(n.Url, zone, duty, n.Version, fmt.Sprintf("%d of %d", ready, len(n.Replicas)), lag)
+		replicas := styled{green, fmt.Sprintf("%d of %d", ready, len(n.Replicas))}
+		if int(ready) < len(n.Replicas) {
+			replicas.style = yellow
+		}
+		r.row(n.Url, zone, duty, n.Version, replicas, lag)
 	}
 	return troubles
 }
 
 func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 	r.row("")
-	r.row("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE")
+	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE")
 	for id, s := range status.Shards {
 		c := s.Collector
 		if c == nil {
-			r.row(id, "no answer", "-", "-", "-", "-", "-", "-", "-")
+			r.row(id, styled{red, "no answer"}, "-", "-", "-", "-", "-", "-", "-")
 			troubles = append(troubles, fmt.Errorf("shard %d: %s; %s", id, s.Error, adviceForSilentShard(status, id)))
 			continue
 		}
@@ -151,7 +155,7 @@ func (r *remote) suspectTable(ctx context.Context) (trouble error) {
 		return err
 	}
 	r.row("")
-	r.row("SILENT HOST", "HOLDER", "SUSPECT SINCE", "HOLDS", "PINNED")
+	r.heading("SILENT HOST", "HOLDER", "SUSPECT SINCE", "HOLDS", "PINNED")
 	for _, s := range silent.Suspects {
 		r.row(s.Holder.Host, s.Holder.Id, timeOf(s.Holder.SuspectSinceUnixMs), s.Holds, byteCount(s.PinnedBytes))
 	}

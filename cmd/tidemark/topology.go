@@ -23,7 +23,7 @@ func init() {
 		}
 		r.row("repository " + resp.Repository)
 		r.row("nodes " + strings.Join(resp.Nodes, " "))
-		r.row("SHARD", "LEADER")
+		r.heading("SHARD", "LEADER")
 		for shard, leader := range resp.Leaders {
 			r.row(shard, leader)
 		}

@@ -20,9 +20,9 @@ func init() {
 		if err != nil {
 			return err
 		}
-		a.row("NAME", "SNAPSHOT", "DEPTH", "STORED", "UNSAVED", "ERROR")
+		a.heading("NAME", "SNAPSHOT", "DEPTH", "STORED", "UNSAVED", "ERROR")
 		for _, v := range resp.Volumes {
-			a.row(v.Name, v.Snapshot, v.Depth, byteCount(v.StoredBytes), byteCount(v.DirtyBytes), v.Error)
+			a.row(v.Name, v.Snapshot, v.Depth, byteCount(v.StoredBytes), byteCount(v.DirtyBytes), styled{red, v.Error})
 			err = a.object(v, nil)
 			if err != nil {
 				return err

@@ -59,7 +59,7 @@ func (r *remote) printKeepers(tree *api.ExplainLayerResponse) {
 		}
 	}
 	if len(rows) > 0 {
-		r.row("KEPT BY", "ID", "ON LAYER", "DETAILS")
+		r.heading("KEPT BY", "ID", "ON LAYER", "DETAILS")
 	}
 	for _, row := range rows {
 		r.row(row...)
