@@ -523,7 +523,8 @@ type CheckpointVolumeRequest struct {
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Last      bool              `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"` // the volume is about to leave this host, so merge first if its chain needs it
+	Last      bool              `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`                 // the volume is about to leave this host, so merge first if its chain needs it
+	TtlMs     int64             `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
 	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu, if there is
 	// one. Otherwise the files are taken as they are, unless they have the saved memory of a VM,
 	// which would no longer match its disks.
@@ -601,6 +602,13 @@ func (x *CheckpointVolumeRequest) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *CheckpointVolumeRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
 }
 
 func (x *CheckpointVolumeRequest) GetVmm() isCheckpointVolumeRequest_Vmm {
@@ -1220,13 +1228,14 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\x92\x03\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xa9\x03\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12H\n" +
 	"\x06labels\x18\x04 \x03(\v20.tidemark.v1.CheckpointVolumeRequest.LabelsEntryR\x06labels\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\x12<\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x15\n" +
+	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12<\n" +
 	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
 	"\x04qemu\x18\a \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemu\x12(\n" +
 	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x1a9\n" +

@@ -27,6 +27,7 @@ const (
 	HolderFenced     Reason = "holder_fenced"
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
+	QuotaExceeded    Reason = "quota_exceeded"
 	AlreadyExists    Reason = "already_exists" // only from a host's agent
 	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
 	NotFound         Reason = "not_found"
@@ -47,6 +48,7 @@ var codes = map[Reason]connect.Code{
 	HolderFenced:     connect.CodeFailedPrecondition,
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,
+	QuotaExceeded:    connect.CodeFailedPrecondition,
 	AlreadyExists:    connect.CodeAlreadyExists,
 	DoesNotFit:       connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,

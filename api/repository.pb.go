@@ -18,6 +18,7 @@
 //   holder_fenced       FailedPrecondition
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
+//   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
 //   unauthenticated, permission_denied
@@ -534,13 +535,17 @@ type Snapshot struct {
 	Head          string                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty means "default"
 	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // a retry that comes after the deletion says so; it never publishes again
-	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"` // decided by the catalog; see `follows` and `copy_of` in PublishRequest
-	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`                                          // of the whole chain, shared layers too; only in a listing with `sizes`
-	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                        // the number of layers, likewise
-	Missing       bool                   `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                   // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // a retry that comes after the deletion says so; it never publishes again
+	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`  // decided by the catalog; see `follows` and `copy_of` in PublishRequest
+	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`                                           // of the whole chain, shared layers too; only in a listing with `sizes`
+	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                         // the number of layers, likewise
+	Missing       bool                   `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                    // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
+	ExpiresUnixMs int64                  `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
+	// Set only if the clocks disagreed when it was published: the latest time at which that may
+	// have been. Retention counts its age from this.
+	LatestCreatedUnixMs int64 `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -634,6 +639,20 @@ func (x *Snapshot) GetMissing() bool {
 		return x.Missing
 	}
 	return false
+}
+
+func (x *Snapshot) GetExpiresUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetLatestCreatedUnixMs() int64 {
+	if x != nil {
+		return x.LatestCreatedUnixMs
+	}
+	return 0
 }
 
 // A holder is one life of one host. The same host and boot_id give the same holder, so an
@@ -1793,6 +1812,7 @@ type AddLayersRequest struct {
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
 	Hold          string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	Namespace     string `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"` // which pays for the layers until they are deleted; empty means "default"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1885,13 @@ func (x *AddLayersRequest) GetPresign() bool {
 func (x *AddLayersRequest) GetHold() string {
 	if x != nil {
 		return x.Hold
+	}
+	return ""
+}
+
+func (x *AddLayersRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
 	}
 	return ""
 }
@@ -2105,6 +2132,7 @@ type PublishRequest struct {
 	// The ID of a snapshot that has the same content, namespace and labels. The new one keeps
 	// its age. If it has been deleted, the request is refused with snapshot_deleted.
 	CopyOf        string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	TtlMs         int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2186,6 +2214,13 @@ func (x *PublishRequest) GetCopyOf() string {
 		return x.CopyOf
 	}
 	return ""
+}
+
+func (x *PublishRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
 }
 
 type PublishResponse struct {
@@ -3152,7 +3187,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"\xc8\x02\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"\xa5\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3162,7 +3197,9 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x14\n" +
 	"\x05depth\x18\b \x01(\x05R\x05depth\x12\x18\n" +
-	"\amissing\x18\x0f \x01(\bR\amissing\x1a9\n" +
+	"\amissing\x18\x0f \x01(\bR\amissing\x12&\n" +
+	"\x0fexpires_unix_ms\x18( \x01(\x03R\rexpiresUnixMs\x123\n" +
+	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
@@ -3249,14 +3286,15 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb6\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd4\x01\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\tR\x06parent\x12.\n" +
 	"\x06layers\x18\x04 \x03(\v2\x16.tidemark.v1.LayerSpecR\x06layers\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x12\n" +
-	"\x04hold\x18\x0e \x01(\tR\x04hold\"f\n" +
+	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x1c\n" +
+	"\tnamespace\x18( \x01(\tR\tnamespace\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
 	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"#\n" +
@@ -3266,7 +3304,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fGetLayerRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x9f\x02\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xb6\x02\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -3274,7 +3312,8 @@ const file_repository_proto_rawDesc = "" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12?\n" +
 	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\tR\afollows\x12\x17\n" +
-	"\acopy_of\x18\a \x01(\tR\x06copyOf\x1a9\n" +
+	"\acopy_of\x18\a \x01(\tR\x06copyOf\x12\x15\n" +
+	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -151,6 +152,21 @@ type PublishOptions struct {
 	// CopyOf is the ID of a snapshot with the same content, namespace and labels.
 	// The new one keeps its age, and is refused if it has been deleted.
 	CopyOf string
+	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
+	TTL time.Duration
+}
+
+func (o PublishOptions) describes(req *api.PublishRequest) bool {
+	return req.Namespace == o.Namespace && maps.Equal(req.Labels, o.Labels) &&
+		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL)
+}
+
+// milliseconds rounds away from zero, because the API takes 0 for "never".
+func milliseconds(d time.Duration) int64 {
+	if d < 0 {
+		return min(d.Milliseconds(), -1)
+	}
+	return (d + time.Millisecond - 1).Milliseconds()
 }
 
 // PublishWith is Publish with all of its options.
@@ -160,10 +176,10 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 	}
 	d.mu.Lock()
 	req := d.publish
-	if req == nil || req.Namespace != o.Namespace || !maps.Equal(req.Labels, o.Labels) || req.Follows != o.Follows || req.CopyOf != o.CopyOf {
+	if req == nil || !o.describes(req) {
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(),
-			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf,
+			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 		}
 		d.publish = req
 	}

@@ -55,9 +55,14 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 
 // AddLayers stacks new layers on a parent layer, or starts a chain if parent
 // is empty. It moves no bytes; the Draft does, and must be released. After an
-// error there is nothing to release.
+// error there is nothing to release. The namespace "default" pays for the layers.
 func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) (*Draft, error) {
-	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true}
+	return h.AddLayersIn(ctx, "", parent, sources...)
+}
+
+// AddLayersIn is AddLayers with the namespace that pays for the layers until they are deleted.
+func (h *Host) AddLayersIn(ctx context.Context, namespace, parent string, sources ...Source) (*Draft, error) {
+	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true, Namespace: namespace}
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 	}

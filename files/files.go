@@ -119,7 +119,7 @@ func (j *job) publish(ctx context.Context, parent string, objects []*layer.Objec
 	if err := cmp.Or(ready(), err); err != nil {
 		return nil, err
 	}
-	draft, err := j.host.AddLayers(ctx, parent, sources...)
+	draft, err := j.host.AddLayersIn(ctx, o.Namespace, parent, sources...)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,6 +40,8 @@ type PushOptions struct {
 	Files     []File
 	Namespace string
 	Labels    map[string]string
+	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
+	TTL time.Duration
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
 	// PartSize is the most that a layer in one object has, and the least that
@@ -69,7 +72,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels}
+	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
 	if o.Parent == "" {
 		object, err := j.buildRoot(ctx, o, inputs)
 		if err != nil {

@@ -40,6 +40,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	}
 	difference := difference{view: view, base: base, parent: below, covers: p.covers}
 	return v.m.store(ctx, newLayer{
+		namespace: v.namespace,
 		relative:  p.chain,
 		above:     p.chain.depth(),
 		sizes:     view.Sizes(),
@@ -62,6 +63,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 
 // A newLayer describes the layer of a checkpoint or of a merge.
 type newLayer struct {
+	namespace string // which pays for it
 	// The layer lies on the first layers of relative, as many as above says.
 	relative  *chain
 	above     int
@@ -95,7 +97,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 		return nil, err
 	}
 	below := l.relative.record.Layers[:l.above]
-	c, err := m.holds.addLayer(ctx, below, source, l.sizes)
+	c, err := m.holds.addLayer(ctx, l.namespace, below, source, l.sizes)
 	if err != nil {
 		return nil, err
 	}

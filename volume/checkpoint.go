@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
@@ -127,8 +128,11 @@ func (c *Checkpoint) RemoveFile(file string) error {
 
 // PublishOptions describe a checkpoint's snapshot.
 type PublishOptions struct {
+	// Namespace lists the snapshot, and pays for its layer and for the merges that follow it.
 	Namespace string
 	Labels    map[string]string
+	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
+	TTL time.Duration
 	// Last says that the volume is about to leave this host. A merge in the background
 	// would come too late, so the checkpoint merges first if the chain needs it.
 	Last bool

@@ -154,13 +154,13 @@ func (h *holds) pin(ctx context.Context, snapshot string) (*chain, string, error
 }
 
 // addLayer begins a chain that has one layer above some others, and files of these sizes.
-func (h *holds) addLayer(ctx context.Context, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
+func (h *holds) addLayer(ctx context.Context, namespace string, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
 	owner := rand.Text()
 	host, err := h.journalled(ctx, owner)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := host.AddLayers(ctx, headOf(below), source)
+	draft, err := host.AddLayersIn(ctx, namespace, headOf(below), source)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ type merge struct {
 // startMerge merges the base if it needs that.
 func (v *Volume) startMerge(urgency layer.Urgency) {
 	base := v.base
+	namespace := v.namespace
 	ctx, cancel := context.WithCancel(v.ctx)
 	m := &merge{covers: base.depth(), cancel: cancel, done: make(chan struct{})}
 	v.merge = m
@@ -36,7 +37,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 	started := v.m.tasks.start(func() {
 		defer close(m.done)
 		defer base.Release()
-		m.merged, m.err = v.m.merge(ctx, base, urgency)
+		m.merged, m.err = v.m.merge(ctx, namespace, base, urgency)
 		if m.err != nil && ctx.Err() == nil {
 			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
 		}
@@ -48,7 +49,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 }
 
 // merge returns a shorter chain with the same files, or nil if that is not worth making.
-func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency) (*chain, error) {
+func (m *Manager) merge(ctx context.Context, namespace string, base *chain, urgency layer.Urgency) (*chain, error) {
 	indexes, err := base.indexes(ctx)
 	if indexes == nil {
 		return nil, err
@@ -69,6 +70,7 @@ func (m *Manager) merge(ctx context.Context, base *chain, urgency layer.Urgency)
 		memory = m.memory.merges
 	}
 	merged, err := m.store(ctx, newLayer{
+		namespace: namespace,
 		relative:  base,
 		above:     from,
 		sizes:     base.Sizes(),

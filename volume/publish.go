@@ -40,6 +40,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if earlier := v.Published(o.Token); earlier != nil {
 		return earlier, nil
 	}
+	v.chargeTo(o.Namespace)
 	next, err := v.upload(ctx, generation, o.Last)
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	v.next = &uploaded{chain: next, generation: generation}
 
-	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels}
+	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
 	if !v.extendsBase(next) {
 		options.Follows = v.base.head()
 	}
@@ -66,6 +67,14 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		return snapshot, nil // it is durable, even if step 4 has to wait for room on the disk
 	}
 	return nil, err
+}
+
+// chargeTo makes a namespace pay for the layers that the volume adds from now on.
+func (v *Volume) chargeTo(namespace string) {
+	if namespace != v.namespace {
+		v.dropMerge() // the earlier namespace would pay for a layer that only this one uses
+		v.namespace = namespace
+	}
 }
 
 // extendsBase reports whether a chain is the base and one more layer. If not, it is on a merged one.
@@ -159,7 +168,8 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 		return v.abandonNext() // its hold is lost, or its request was never sent
 	}
 	sent := draft.PublishRequest()
-	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows})
+	ttl := time.Duration(sent.TtlMs) * time.Millisecond
+	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl})
 	if v.next != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ type Volume struct {
 	publishing turn
 	next       *uploaded // as in the record
 	merge      *merge    // the one that is running or waits to be used, or nil
+	namespace  string    // of the latest checkpoint
 	closed     bool
 
 	mu      sync.Mutex

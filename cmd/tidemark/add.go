@@ -15,7 +15,7 @@ import (
 )
 
 func init() {
-	var parent string
+	var namespace, parent string
 	cmd := &cobra.Command{
 		Use:   "add [--parent LAYER] KIND=FILE...",
 		Short: "Upload files as new layers, under a hold",
@@ -43,10 +43,11 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 			}
 			sources = append(sources, source)
 		}
-		return addLayers(ctx, r, parent, sources)
+		return addLayers(ctx, r, namespace, parent, sources)
 	})
 	r.asHolder(cmd)
 	cmd.Flags().StringVar(&parent, "parent", "", "the `LAYER` to build on; none starts a new chain")
+	cmd.Flags().StringVar(&namespace, "namespace", "", `which pays for the layers (default "default")`)
 	root.AddCommand(cmd)
 }
 
@@ -59,12 +60,12 @@ func sourceOf(ctx context.Context, kind string, file *os.File) (client.Source, e
 	return client.Scan(kind, file)
 }
 
-func addLayers(ctx context.Context, r *remote, parent string, sources []client.Source) error {
+func addLayers(ctx context.Context, r *remote, namespace, parent string, sources []client.Source) error {
 	host, err := r.ownHost(ctx)
 	if err != nil {
 		return err
 	}
-	draft, err := host.AddLayers(ctx, parent, sources...)
+	draft, err := host.AddLayersIn(ctx, namespace, parent, sources...)
 	if err != nil {
 		return err
 	}

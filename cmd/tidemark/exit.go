@@ -31,7 +31,7 @@ var exitCodes = []struct {
 	{3, "it does not exist, or was deleted", []error{api.NotFound, api.SnapshotDeleted, client.ErrDeleted}},
 	{4, "refused, and asking again will not help", []error{
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists, api.DoesNotFit,
-		client.ErrReleased,
+		api.QuotaExceeded, client.ErrReleased,
 		layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, errReplaced,
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
@@ -46,7 +47,10 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token})
+	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{
+		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -149,7 +149,7 @@ func (t *target) loadTree(ctx context.Context, f *forest.Forest, i int) error {
 func publish(
 	ctx context.Context, host *client.Host, parent string, sources []client.Source, namespace string, labels map[string]string,
 ) (layers []forest.Layer, id ids.Snapshot, err error) {
-	draft, err := host.AddLayers(ctx, parent, sources...)
+	draft, err := host.AddLayersIn(ctx, namespace, parent, sources...)
 	if err != nil {
 		return nil, id, err
 	}

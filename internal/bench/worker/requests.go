@@ -159,7 +159,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 		host, parent, s.parent = p.host, p.hold.Head(), p.snapshot
 	}
 	w.log.count(intended, score.Requests)
-	draft, err := host.AddLayers(ctx, parent, sources...)
+	draft, err := host.AddLayersIn(ctx, Namespace, parent, sources...)
 	w.answered(intended, score.Add, "add on "+parent, err)
 	if err != nil {
 		w.log.time(intended, score.Publish, Timeout)
