@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -38,6 +39,10 @@ Read docs/operations.md first.`,
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
 		if err := layers.Check(ctx); err != nil {
 			return err
+		}
+		// A restore ends the old cluster for good, so the new one must be able to start.
+		if _, err := keyring.Inspect(ctx, layers, c.MasterKey); err != nil {
+			return fmt.Errorf("opening the keyring: %w; see docs/encryption.md", err)
 		}
 		shards, err := backup.Verify(ctx, layers, args[0])
 		if err != nil {

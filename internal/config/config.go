@@ -25,6 +25,9 @@ type Node struct {
 	Dir    string `toml:"dir"`
 	// Credential is the node's file from `tidemark certs issue`. It turns on TLS and authentication.
 	Credential string `toml:"credential,omitempty"`
+	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node.
+	// Without it, the bucket has all that is needed to decrypt the layers in it.
+	MasterKey string `toml:"master_key,omitempty"`
 	// Aliases are more host names that a node with no credential answers to, such as a load balancer's.
 	Aliases []string `toml:"aliases,omitempty"`
 

@@ -194,6 +194,7 @@ func (c *Cluster) appendNode(port int) error {
 func (c *Cluster) configureNode(i int, join []string) error {
 	p, settings := c.nodes[i], config.Default()
 	settings.URL, settings.Listen, settings.Dir = p.URL, p.Listen, p.Dir
+	settings.MasterKey = c.MasterKey()
 	if c.plan.Secure {
 		settings.Credential = c.credential(certs.Node)
 	}
@@ -270,6 +271,9 @@ func (c *Cluster) Buckets() []config.Store {
 	}
 	return buckets
 }
+
+// MasterKey returns the path of the file that has the nodes' master key.
+func (c *Cluster) MasterKey() string { return filepath.Join(c.options.Dir, masterKeyName) }
 
 // Path returns the path of cluster.json.
 func (c *Cluster) Path() string { return filepath.Join(c.options.Dir, clusterfile.Name) }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/local/localpg"
 )
 
@@ -23,7 +24,10 @@ const (
 	DefaultShards = 4
 )
 
-const planName = "plan.json"
+const (
+	planName      = "plan.json"
+	masterKeyName = "master.key"
+)
 
 // A plan is what a directory remembers, so that its cluster resumes as itself.
 // It has the ports because a node's URL is its name.
@@ -111,6 +115,10 @@ func newPlan(o Options, held ports) (plan, error) {
 	}
 	if err := p.reserve(held); err != nil {
 		return plan{}, fmt.Errorf("%w; stop the process that has it, or choose another --port", err)
+	}
+	// Only a new cluster gets a master key. One that has lost its key must not be given another.
+	if _, err := keyring.AddMaster(filepath.Join(o.Dir, masterKeyName)); err != nil {
+		return plan{}, err
 	}
 	return p, p.save(o.Dir)
 }

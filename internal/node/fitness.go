@@ -46,6 +46,9 @@ func (n *node) impairment() (cluster.Impairment, string) {
 	if err := n.layers.Unusable(); err != nil {
 		return cluster.NoStore, err.Error()
 	}
+	if n.keys.Behind() {
+		return cluster.NoStore, "it cannot open the newest root key"
+	}
 	return cluster.Unimpaired, ""
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -26,7 +27,7 @@ func (r *fitnessRecorder) SetFitness(f cluster.Fitness) { r.last = f }
 
 func TestAnUnreadableFormatMakesTheNodeUnfit(t *testing.T) {
 	recorder := &fitnessRecorder{}
-	n := &node{engine: recorder, layers: store.NewLayers("r", nil), log: slog.New(slog.DiscardHandler)}
+	n := &node{keys: &keyring.Cache{}, engine: recorder, layers: store.NewLayers("r", nil), log: slog.New(slog.DiscardHandler)}
 	once, cancel := context.WithCancel(t.Context())
 	cancel()
 	after := func(epochError error) cluster.Impairment {

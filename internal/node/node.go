@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/socket"
 	"github.com/tidemark/tidemark/internal/store"
@@ -33,6 +32,7 @@ type node struct {
 	log    *slog.Logger
 	clock  clock.System
 	layers *store.Layers
+	keys   *keyring.Cache
 	engine engine.Engine
 	router *server.Router
 	health health.Registry
@@ -67,6 +67,13 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if n.layers, err = openRepository(ctx, c, log); err != nil {
 		return err
 	}
+	if err := n.openKeyring(ctx); err != nil {
+		return err
+	}
+	proofs, err := n.newProofSigner()
+	if err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
 	rejoined, err := n.openEngine(mux)
 	if err != nil {
@@ -74,7 +81,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
-	n.router.Proofs = proof.NewSigner(c.Stores[0].SecretKey, n.layers.Repository(), time.Now)
+	n.router.Proofs = proofs
 	if n.credential != nil {
 		n.guard = access.New(n.router.Catalog(), n.layers, c.Dir, log)
 		n.guard.Proofs = n.router.Proofs
@@ -103,6 +110,10 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	group.Go(func() error { return n.serve(ctx, listener, mux) })
 	group.Go(func() error { return n.monitorBuckets(ctx) })
 	group.Go(func() error { return n.watchGeneration(ctx) })
+	group.Go(func() error {
+		n.keys.Run(ctx, &n.health)
+		return nil
+	})
 	return group.Wait()
 }
 

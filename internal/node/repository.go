@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -113,7 +114,7 @@ func askStore(ctx context.Context, log *slog.Logger, ask func(context.Context) e
 		askCtx, cancel := context.WithTimeout(ctx, 15*time.Second)
 		err := ask(askCtx)
 		cancel()
-		if err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrUnfit) || errors.Is(err, store.ErrRegion) {
+		if err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrUnfit) || errors.Is(err, store.ErrRegion) || keyring.Fatal(err) {
 			return err
 		}
 		if attempt%40 == 0 {

@@ -35,10 +35,9 @@ type Signer struct {
 	now  func() time.Time
 }
 
-// NewSigner derives its key from the store's secret key. Every node has that
-// without asking a shard, and whoever else has it can sign URLs anyway.
-func NewSigner(storeSecret string, repository ids.Repository, now func() time.Time) *Signer {
-	mac := hmac.New(sha256.New, []byte(storeSecret))
+// NewSigner derives its key from a secret that every node has without asking a shard.
+func NewSigner(secret string, repository ids.Repository, now func() time.Time) *Signer {
+	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write([]byte("tidemark proof of a hold, version 1, in " + repository))
 	key := mac.Sum(nil)
 	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, now: now}

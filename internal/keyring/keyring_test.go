@@ -1,0 +1,354 @@
+package keyring
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+var errDown = errors.New("the bucket is down")
+
+// A fakeBucket has one object, and the conditions of a real store.
+type fakeBucket struct {
+	mu         sync.Mutex
+	data       []byte
+	writes     int
+	down       bool
+	used       bool // a shard has run
+	false404s  int
+	losesReply bool
+}
+
+func (b *fakeBucket) Repository() ids.Repository { return "repository" }
+
+func (b *fakeBucket) ReadKeyring(context.Context) ([]byte, string, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.down:
+		return nil, "", errDown
+	case b.false404s > 0:
+		b.false404s--
+		return nil, "", store.ErrMissing
+	case b.data == nil:
+		return nil, "", store.ErrMissing
+	}
+	return b.data, fmt.Sprint(b.writes), nil
+}
+
+func (b *fakeBucket) WriteKeyring(_ context.Context, data []byte, version string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.down:
+		return errDown
+	case version == "" && b.data != nil:
+		return store.ErrExists
+	case version != "" && version != fmt.Sprint(b.writes):
+		return errors.New("the object has another version")
+	}
+	b.data = data
+	b.writes++
+	if b.losesReply {
+		return errDown
+	}
+	return nil
+}
+
+func (b *fakeBucket) CheckNew(context.Context) error {
+	if b.used {
+		return errors.New("the repository is in use")
+	}
+	return nil
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantError(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got error %v, want %v", err, want)
+	}
+}
+
+// masterFile writes a file that has exactly these keys.
+func masterFile(t *testing.T, keys ...Key) string {
+	path := filepath.Join(t.TempDir(), "master.key")
+	setMasters(t, path, keys...)
+	return path
+}
+
+func setMasters(t *testing.T, path string, keys ...Key) {
+	var text strings.Builder
+	for _, key := range keys {
+		fmt.Fprintln(&text, masterLine(key))
+	}
+	must(t, os.WriteFile(path, []byte(text.String()), 0o600))
+}
+
+// newNode returns the options of a node with an empty directory.
+func newNode(t *testing.T, bucket Bucket, masterFile string) Options {
+	return Options{Bucket: bucket, MasterFile: masterFile, CacheFile: filepath.Join(t.TempDir(), "keyring.json"), Log: slog.New(slog.DiscardHandler)}
+}
+
+func start(t *testing.T, o Options) *Cache {
+	t.Helper()
+	c, err := Open(t.Context(), o)
+	must(t, err)
+	return c
+}
+
+func wantSameKeys(t *testing.T, got, want *Cache) {
+	t.Helper()
+	if len(got.ring.all()) != len(want.ring.all()) || !agree(got.ring.all(), want.ring.all()) {
+		t.Fatalf("got root keys %v, want %v", fingerprints(got.ring.all()), fingerprints(want.ring.all()))
+	}
+}
+
+func TestFoundersThatRaceEndWithOneRootKey(t *testing.T) {
+	const founders = 8
+	bucket := &fakeBucket{}
+	master := masterFile(t, newKey())
+	// Each founder has found no keyring before any of them writes one.
+	racing := &racingBucket{fakeBucket: bucket}
+	racing.arrived.Add(founders)
+	caches := make([]*Cache, founders)
+	errs := make([]error, founders)
+	var wg sync.WaitGroup
+	for i := range founders {
+		o := newNode(t, racing, master)
+		wg.Go(func() { caches[i], errs[i] = Open(t.Context(), o) })
+	}
+	wg.Wait()
+	must(t, errors.Join(errs...))
+	for _, c := range caches {
+		wantSameKeys(t, c, caches[0])
+	}
+	if bucket.writes != 1 {
+		t.Fatalf("the keyring was written %d times", bucket.writes)
+	}
+}
+
+type racingBucket struct {
+	*fakeBucket
+	arrived sync.WaitGroup
+}
+
+func (b *racingBucket) CheckNew(context.Context) error {
+	b.arrived.Done()
+	b.arrived.Wait()
+	return nil
+}
+
+func TestAFalse404MakesNoSecondKey(t *testing.T) {
+	bucket := &fakeBucket{}
+	master := masterFile(t, newKey())
+	first := start(t, newNode(t, bucket, master))
+
+	bucket.false404s = 2 // the listing shows nothing either
+	late := newNode(t, bucket, master)
+	if _, err := Open(t.Context(), late); err == nil || Fatal(err) {
+		t.Fatalf("a node that was told 404 twice got %v, and should try again", err)
+	}
+	wantSameKeys(t, start(t, late), first)
+
+	bucket.false404s = 1
+	wantError(t, first.refresh(t.Context()), store.ErrExists)
+	if bucket.writes != 1 {
+		t.Fatalf("the keyring was written %d times", bucket.writes)
+	}
+}
+
+func TestAKeyringThatIsLostIsPutBackAndNeverReplaced(t *testing.T) {
+	bucket := &fakeBucket{}
+	master := masterFile(t, newKey())
+	first := start(t, newNode(t, bucket, master))
+	rolledBack := bucket.data
+	must(t, AddRoot(t.Context(), bucket, master))
+	must(t, first.refresh(t.Context()))
+	if first.Ring().Current() != 2 {
+		t.Fatal("the node did not learn of the second root key")
+	}
+
+	bucket.used = true
+	bucket.data = nil
+	if _, err := Open(t.Context(), newNode(t, bucket, master)); err == nil || bucket.data != nil {
+		t.Fatalf("a new node replaced the keyring of a repository that is in use (error %v)", err)
+	}
+	for _, left := range [][]byte{nil, rolledBack} {
+		bucket.data = left
+		must(t, first.refresh(t.Context()))
+		wantSameKeys(t, start(t, newNode(t, bucket, master)), first)
+	}
+}
+
+func TestAnotherKeyringIsNeitherTakenNorOverwritten(t *testing.T) {
+	bucket := &fakeBucket{}
+	key := newKey()
+	o := newNode(t, bucket, masterFile(t, key))
+	node := start(t, o)
+	roots := node.ring.all()
+
+	for _, tc := range []struct {
+		planted []byte
+		want    error
+	}{
+		{encode(bucket.Repository(), []Key{newKey()}, key), ErrConflict},
+		// Somebody who can write to the bucket, and has learnt the first root key, offers a second.
+		{encode(bucket.Repository(), []Key{roots[0], newKey()}, noMaster), ErrWrongMaster},
+		{[]byte("{}"), errDamaged},
+	} {
+		bucket.data = tc.planted
+		wantError(t, node.refresh(t.Context()), tc.want)
+		if !bytes.Equal(bucket.data, tc.planted) || node.Ring().Current() != 1 || node.ring.all()[0] != roots[0] {
+			t.Fatalf("after %v, the bucket or the ring has changed", tc.want)
+		}
+		wantSameKeys(t, start(t, o), node)
+	}
+}
+
+func TestAWrongOrMissingMasterKeyIsFatalAndChangesNothing(t *testing.T) {
+	bucket := &fakeBucket{}
+	right := newNode(t, bucket, masterFile(t, newKey()))
+	first := start(t, right)
+	cached, err := os.ReadFile(right.CacheFile)
+	must(t, err)
+
+	damaged := filepath.Join(t.TempDir(), "damaged")
+	must(t, os.WriteFile(damaged, []byte(masterLine(newKey())[:80]), 0o600))
+	for _, path := range []string{masterFile(t, newKey()), "", "/no/such/file", damaged} {
+		withCache := right
+		withCache.MasterFile = path
+		for _, o := range []Options{withCache, newNode(t, bucket, path)} {
+			if _, err := Open(t.Context(), o); !Fatal(err) {
+				t.Fatalf("with master key %q, got error %v", path, err)
+			}
+		}
+	}
+	// Nor does a running node follow a file that was overwritten by mistake.
+	setMasters(t, right.MasterFile, newKey())
+	wantError(t, first.refresh(t.Context()), ErrWrongMaster)
+
+	after, err := os.ReadFile(right.CacheFile)
+	must(t, err)
+	if bucket.writes != 1 || !bytes.Equal(after, cached) {
+		t.Fatal("a keyring was written")
+	}
+}
+
+func TestNoCopyHasABareKey(t *testing.T) {
+	bucket := &fakeBucket{}
+	o := newNode(t, bucket, masterFile(t, newKey()))
+	root := start(t, o).ring.all()[0]
+	cached, err := os.ReadFile(o.CacheFile)
+	must(t, err)
+	for _, text := range [][]byte{bucket.data, cached} {
+		d, err := decode(bucket.Repository(), text)
+		must(t, err)
+		_, _, err = d.open([]Key{noMaster})
+		wantError(t, err, ErrWrongMaster)
+		encoded := base64.StdEncoding.EncodeToString(root[:30])
+		if bytes.Contains(d.Wrapped[0].Data, root[:]) || bytes.Contains(text, []byte(encoded)) {
+			t.Fatal("the root key is stored bare")
+		}
+	}
+}
+
+// At each step of the runbook, the node restarts with the bucket down.
+func TestRotation(t *testing.T) {
+	bucket := &fakeBucket{}
+	old := newKey()
+	fresh := newKey()
+	o := newNode(t, bucket, masterFile(t, old))
+	node := start(t, o)
+	wasOff := newNode(t, bucket, masterFile(t, old))
+	start(t, wasOff)
+	forgotten := start(t, newNode(t, bucket, masterFile(t, old)))
+	restart := func() {
+		t.Helper()
+		must(t, node.refresh(t.Context()))
+		bucket.down = true
+		wantSameKeys(t, start(t, o), node)
+		bucket.down = false
+	}
+
+	setMasters(t, o.MasterFile, old, fresh)
+	restart()
+	bucket.losesReply = true
+	wantError(t, Rotate(t.Context(), bucket, o.MasterFile), errDown)
+	bucket.losesReply = false
+	restart()
+	must(t, Rotate(t.Context(), bucket, o.MasterFile))
+	setMasters(t, o.MasterFile, fresh)
+	restart()
+
+	_, err := Open(t.Context(), newNode(t, bucket, masterFile(t, old)))
+	wantError(t, err, ErrWrongMaster)
+	setMasters(t, wasOff.MasterFile, fresh)
+	wantSameKeys(t, start(t, wasOff), node)
+
+	// A node that never got the new key keeps what it has, and knows when that is too little.
+	wantError(t, forgotten.refresh(t.Context()), ErrWrongMaster)
+	if forgotten.Behind() {
+		t.Fatal("a node that has every root key is behind")
+	}
+	must(t, AddRoot(t.Context(), bucket, o.MasterFile))
+	wantError(t, forgotten.refresh(t.Context()), ErrWrongMaster)
+	if !forgotten.Behind() {
+		t.Fatal("a node that lacks a root key is not behind")
+	}
+}
+
+func TestAClusterGetsItsFirstMasterKey(t *testing.T) {
+	bucket := &fakeBucket{}
+	o := newNode(t, bucket, "")
+	bare := start(t, o)
+
+	o.MasterFile = filepath.Join(t.TempDir(), "master.key")
+	_, err := AddMaster(o.MasterFile)
+	must(t, err)
+	node := start(t, o)
+	wantError(t, node.refresh(t.Context()), ErrWrongMaster)
+	must(t, Rotate(t.Context(), bucket, o.MasterFile))
+	must(t, node.refresh(t.Context()))
+	wantSameKeys(t, node, bare)
+
+	o.MasterFile = ""
+	_, err = Open(t.Context(), o)
+	wantError(t, err, ErrWrongMaster)
+}
+
+func TestSubkeysDifferByPurposeAndVersion(t *testing.T) {
+	ring := NewRing(Key{1}, Key{2})
+	seen := map[Key]bool{{1}: true, {2}: true}
+	for _, purpose := range []Purpose{APIKeys, LayerKeys, Proofs} {
+		for version := Version(1); version <= ring.Current(); version++ {
+			key, err := ring.Subkey(purpose, version)
+			must(t, err)
+			if seen[key] {
+				t.Fatalf("the key for %s, version %d, is not its own", purpose, version)
+			}
+			seen[key] = true
+		}
+	}
+	for _, version := range []Version{0, 3} {
+		_, err := ring.Subkey(APIKeys, version)
+		wantError(t, err, ErrUnknownVersion)
+	}
+}

@@ -1,0 +1,89 @@
+// Package keyring keeps the cluster's root keys, and derives other keys from them.
+//
+// Root keys are numbered from 1, and none is ever changed or removed. They are
+// stored in the first bucket before they are used, and each node has a copy on its
+// disk, so that it can start while the bucket is down. Both copies are wrapped by a
+// master key, which is a file on the nodes. docs/encryption.md describes it all.
+package keyring
+
+import (
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+// A Key is 256 secret bits.
+type Key [32]byte
+
+func newKey() Key {
+	var key Key
+	rand.Read(key[:])
+	return key
+}
+
+// derive returns a key that reveals nothing about k, or about its keys for other purposes.
+func (k Key) derive(purpose string) Key {
+	derived, err := hkdf.Expand(sha256.New, k[:], "tidemark: "+purpose, len(k))
+	if err != nil {
+		panic(err) // only a length of several kilobytes is refused
+	}
+	return Key(derived)
+}
+
+// fingerprint names a key without revealing it.
+func (k Key) fingerprint() string {
+	derived := k.derive("fingerprint")
+	return hex.EncodeToString(derived[:8])
+}
+
+// A Version numbers a root key. The first is 1.
+type Version uint32
+
+// A Purpose says what a subkey is for. Changing its text changes the subkey.
+type Purpose string
+
+// The purposes.
+const (
+	APIKeys   Purpose = "API keys"
+	LayerKeys Purpose = "layer keys"
+	Proofs    Purpose = "proofs of holds"
+)
+
+// ErrUnknownVersion means that this node has no root key of that version. Another
+// node may have learnt of a new one a few seconds earlier, so it is worth a retry.
+var ErrUnknownVersion = errors.New("this node does not have that root key")
+
+// A Ring holds the root keys in memory. It is safe for concurrent use.
+type Ring struct {
+	roots atomic.Pointer[[]Key] // it only grows
+}
+
+// NewRing returns a ring with the given root keys, the oldest first. A node gets
+// its ring from Open, so this is for tests.
+func NewRing(first Key, later ...Key) *Ring {
+	ring := &Ring{}
+	ring.set(append([]Key{first}, later...))
+	return ring
+}
+
+func (r *Ring) set(roots []Key) { r.roots.Store(&roots) }
+
+func (r *Ring) all() []Key { return *r.roots.Load() }
+
+// Current returns the version to use for whatever is made now. Store it with that
+// thing, because the current version can rise at any time.
+func (r *Ring) Current() Version { return Version(len(r.all())) }
+
+// Subkey returns the key for a purpose under one root key. It is the same on every
+// node and after every restore. It takes about a microsecond, so keep the result.
+func (r *Ring) Subkey(purpose Purpose, version Version) (Key, error) {
+	roots := r.all()
+	if version < 1 || int64(version) > int64(len(roots)) {
+		return Key{}, fmt.Errorf("%w: version %d", ErrUnknownVersion, version)
+	}
+	return roots[version-1].derive(string(purpose)), nil
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/keyring"
+	"github.com/tidemark/tidemark/internal/proof"
+)
+
+// openKeyring waits for the root keys. It comes before the engine, so that no shard
+// has run in a repository that has none.
+func (n *node) openKeyring(ctx context.Context) error {
+	options := keyring.Options{
+		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: filepath.Join(n.config.Dir, "keyring.json"), Log: n.log,
+	}
+	err := askStore(ctx, n.log, func(ctx context.Context) (err error) {
+		n.keys, err = keyring.Open(ctx, options)
+		return err
+	})
+	if err == nil && n.config.MasterKey == "" {
+		n.reportNoMasterKey()
+	}
+	return err
+}
+
+// reportNoMasterKey makes it a problem only on a node that has a credential. Any other
+// node gives a layer's key to whoever asks, so its operator has chosen to keep no secrets.
+func (n *node) reportNoMasterKey() {
+	const what = "the node has no master key, so whoever can read the bucket can read every snapshot and forge API keys"
+	n.log.Warn(what + "; see docs/encryption.md")
+	if n.credential != nil {
+		n.health.Set("no_master_key", health.Problem{
+			Kind: "no_master_key", What: what, Advice: "Give the cluster a master key, as docs/encryption.md describes.",
+		})
+	}
+}
+
+// newProofSigner mixes in the first store's secret key, if the config has one, so that
+// changing that key after a node was stolen also voids the thief's proofs.
+func (n *node) newProofSigner() (*proof.Signer, error) {
+	key, err := n.keys.Ring().Subkey(keyring.Proofs, 1)
+	if err != nil {
+		return nil, err
+	}
+	return proof.NewSigner(string(key[:])+n.config.Stores[0].SecretKey, n.layers.Repository(), time.Now), nil
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+	"fmt"
+)
+
+// keyringName is the object that has the repository's wrapped root keys. It names no
+// generation, so a cluster that is restored from a backup has the same keys.
+const keyringName = "keyring.json"
+
+// ReadKeyring returns the keyring and its version, or fails with ErrMissing.
+func (l *Layers) ReadKeyring(ctx context.Context) (data []byte, version string, err error) {
+	return l.buckets[0].Read(ctx, l.ownKey(keyringName))
+}
+
+// WriteKeyring replaces a version of the keyring. With no version, it creates the
+// keyring or fails with ErrExists.
+func (l *Layers) WriteKeyring(ctx context.Context, data []byte, version string) error {
+	if version == "" {
+		return l.CreateOwn(ctx, keyringName, data)
+	}
+	return l.buckets[0].Replace(ctx, l.ownKey(keyringName), data, version)
+}
+
+// CheckNew checks the buckets, and fails if any has a trace of a shard that has run.
+// No shard runs before there is a keyring, so such a repository must have had one.
+func (l *Layers) CheckNew(ctx context.Context) error {
+	if err := l.Check(ctx); err != nil {
+		return err
+	}
+	for _, bucket := range l.buckets {
+		users, err := repositoriesIn(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		if len(users) > 0 {
+			return fmt.Errorf("repository %s is in use; start a node that has a copy of %s in its directory, and it will put that back",
+				l.repository, keyringName)
+		}
+	}
+	return nil
+}
