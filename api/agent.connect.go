@@ -40,6 +40,9 @@ const (
 	// AgentServiceCreateVolumeProcedure is the fully-qualified name of the AgentService's CreateVolume
 	// RPC.
 	AgentServiceCreateVolumeProcedure = "/tidemark.v1.AgentService/CreateVolume"
+	// AgentServiceExtendVolumeProcedure is the fully-qualified name of the AgentService's ExtendVolume
+	// RPC.
+	AgentServiceExtendVolumeProcedure = "/tidemark.v1.AgentService/ExtendVolume"
 	// AgentServicePrepareQemuProcedure is the fully-qualified name of the AgentService's PrepareQemu
 	// RPC.
 	AgentServicePrepareQemuProcedure = "/tidemark.v1.AgentService/PrepareQemu"
@@ -61,6 +64,7 @@ const (
 type AgentServiceClient interface {
 	OpenVolume(context.Context, *OpenVolumeRequest) (*OpenVolumeResponse, error)
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
+	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -89,6 +93,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceCreateVolumeProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("CreateVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		extendVolume: connect.NewClient[ExtendVolumeRequest, ExtendVolumeResponse](
+			httpClient,
+			baseURL+AgentServiceExtendVolumeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ExtendVolume")),
 			connect.WithClientOptions(opts...),
 		),
 		prepareQemu: connect.NewClient[PrepareQemuRequest, PrepareQemuResponse](
@@ -128,6 +138,7 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type agentServiceClient struct {
 	openVolume       *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
 	createVolume     *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
+	extendVolume     *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
 	prepareQemu      *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
 	checkpointVolume *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	closeVolume      *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
@@ -147,6 +158,15 @@ func (c *agentServiceClient) OpenVolume(ctx context.Context, req *OpenVolumeRequ
 // CreateVolume calls tidemark.v1.AgentService.CreateVolume.
 func (c *agentServiceClient) CreateVolume(ctx context.Context, req *CreateVolumeRequest) (*CreateVolumeResponse, error) {
 	response, err := c.createVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ExtendVolume calls tidemark.v1.AgentService.ExtendVolume.
+func (c *agentServiceClient) ExtendVolume(ctx context.Context, req *ExtendVolumeRequest) (*ExtendVolumeResponse, error) {
+	response, err := c.extendVolume.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -202,6 +222,7 @@ func (c *agentServiceClient) GetAgentStatus(ctx context.Context, req *GetAgentSt
 type AgentServiceHandler interface {
 	OpenVolume(context.Context, *OpenVolumeRequest) (*OpenVolumeResponse, error)
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
+	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -226,6 +247,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceCreateVolumeProcedure,
 		svc.CreateVolume,
 		connect.WithSchema(agentServiceMethods.ByName("CreateVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceExtendVolumeHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceExtendVolumeProcedure,
+		svc.ExtendVolume,
+		connect.WithSchema(agentServiceMethods.ByName("ExtendVolume")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServicePrepareQemuHandler := connect.NewUnaryHandlerSimple(
@@ -264,6 +291,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceOpenVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCreateVolumeProcedure:
 			agentServiceCreateVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceExtendVolumeProcedure:
+			agentServiceExtendVolumeHandler.ServeHTTP(w, r)
 		case AgentServicePrepareQemuProcedure:
 			agentServicePrepareQemuHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
@@ -289,6 +318,10 @@ func (UnimplementedAgentServiceHandler) OpenVolume(context.Context, *OpenVolumeR
 
 func (UnimplementedAgentServiceHandler) CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CreateVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.ExtendVolume is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error) {

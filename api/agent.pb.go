@@ -38,6 +38,7 @@ type Volume struct {
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`                                            // the size of its chain in the bucket
 	VisibleBytes  int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
 	Error         string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
+	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // under which it is checkpointed, if it has a grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *Volume) GetError() string {
 	return ""
 }
 
+func (x *Volume) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
 // If the name is open from a request with the same fields, the reply is that volume as it is
 // now. If it is open from another, the error is `already_exists`.
@@ -162,8 +170,11 @@ type OpenVolumeRequest struct {
 	Memory *string `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
 	// A snapshot of a VM is refused with `does_not_fit` if this host's CPU lacks something that the
 	// VM had. If the VMM is given here, as in "firecracker/1.15.0", its release must match too.
-	Vmm           string `protobuf:"bytes,4,opt,name=vmm,proto3" json:"vmm,omitempty"`
-	Force         bool   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"` // open it even if it does not fit
+	Vmm   string `protobuf:"bytes,4,opt,name=vmm,proto3" json:"vmm,omitempty"`
+	Force bool   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"` // open it even if it does not fit
+	// Where hosts need grants, give one of these two; see docs/grants.md.
+	Grant         string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                 // it names the snapshot, so `snapshot` may be left out
+	ForkOf        string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"` // an open volume whose chain has the snapshot, and whose terms this one inherits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +244,20 @@ func (x *OpenVolumeRequest) GetForce() bool {
 	return false
 }
 
+func (x *OpenVolumeRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+func (x *OpenVolumeRequest) GetForkOf() string {
+	if x != nil {
+		return x.ForkOf
+	}
+	return ""
+}
+
 type OpenVolumeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -283,6 +308,7 @@ type CreateVolumeRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Files         map[string]int64       `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
 	Memory        *string                `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
+	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // one that names a namespace, and no snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +364,13 @@ func (x *CreateVolumeRequest) GetMemory() string {
 	return ""
 }
 
+func (x *CreateVolumeRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
 type CreateVolumeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -382,6 +415,104 @@ func (x *CreateVolumeResponse) GetVolume() *Volume {
 	return nil
 }
 
+// Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
+// and the namespace that the volume has been writing to.
+type ExtendVolumeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Grant         string                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendVolumeRequest) Reset() {
+	*x = ExtendVolumeRequest{}
+	mi := &file_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendVolumeRequest) ProtoMessage() {}
+
+func (x *ExtendVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendVolumeRequest.ProtoReflect.Descriptor instead.
+func (*ExtendVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExtendVolumeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExtendVolumeRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+type ExtendVolumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendVolumeResponse) Reset() {
+	*x = ExtendVolumeResponse{}
+	mi := &file_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendVolumeResponse) ProtoMessage() {}
+
+func (x *ExtendVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendVolumeResponse.ProtoReflect.Descriptor instead.
+func (*ExtendVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExtendVolumeResponse) GetVolume() *Volume {
+	if x != nil {
+		return x.Volume
+	}
+	return nil
+}
+
 // Says how to start QEMU on a volume, and lets checkpoints of the volume find that QEMU.
 // `tidemark volume qemu` calls this. It refuses to resume a VM that another release of QEMU has
 // saved, or whose volume has changed since it was opened.
@@ -396,7 +527,7 @@ type PrepareQemuRequest struct {
 
 func (x *PrepareQemuRequest) Reset() {
 	*x = PrepareQemuRequest{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +539,7 @@ func (x *PrepareQemuRequest) String() string {
 func (*PrepareQemuRequest) ProtoMessage() {}
 
 func (x *PrepareQemuRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +552,7 @@ func (x *PrepareQemuRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareQemuRequest.ProtoReflect.Descriptor instead.
 func (*PrepareQemuRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareQemuRequest) GetName() string {
@@ -457,7 +588,7 @@ type PrepareQemuResponse struct {
 
 func (x *PrepareQemuResponse) Reset() {
 	*x = PrepareQemuResponse{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +600,7 @@ func (x *PrepareQemuResponse) String() string {
 func (*PrepareQemuResponse) ProtoMessage() {}
 
 func (x *PrepareQemuResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +613,7 @@ func (x *PrepareQemuResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareQemuResponse.ProtoReflect.Descriptor instead.
 func (*PrepareQemuResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareQemuResponse) GetMemory() string {
@@ -541,7 +672,7 @@ type CheckpointVolumeRequest struct {
 
 func (x *CheckpointVolumeRequest) Reset() {
 	*x = CheckpointVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +684,7 @@ func (x *CheckpointVolumeRequest) String() string {
 func (*CheckpointVolumeRequest) ProtoMessage() {}
 
 func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +697,7 @@ func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointVolumeRequest) GetName() string {
@@ -678,7 +809,7 @@ type CheckpointVolumeResponse struct {
 
 func (x *CheckpointVolumeResponse) Reset() {
 	*x = CheckpointVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +821,7 @@ func (x *CheckpointVolumeResponse) String() string {
 func (*CheckpointVolumeResponse) ProtoMessage() {}
 
 func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +834,7 @@ func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointVolumeResponse) GetSnapshot() *Snapshot {
@@ -737,7 +868,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +880,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +893,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -781,7 +912,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +924,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +937,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_proto_rawDescGZIP(), []int{12}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -820,7 +951,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +963,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +976,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -875,7 +1006,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1018,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1031,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -926,7 +1057,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1069,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1082,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -969,7 +1100,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1112,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1125,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{16}
 }
 
 type ListVolumesResponse struct {
@@ -1006,7 +1137,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1149,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1162,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1049,7 +1180,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1192,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1205,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{16}
+	return file_agent_proto_rawDescGZIP(), []int{18}
 }
 
 type GetAgentStatusResponse struct {
@@ -1093,7 +1224,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1236,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1249,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{17}
+	return file_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -1181,7 +1312,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"\xf9\x02\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"\xa3\x03\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1195,30 +1326,39 @@ const file_agent_proto_rawDesc = "" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rvisible_bytes\x18\n" +
 	" \x01(\x03R\fvisibleBytes\x12\x14\n" +
-	"\x05error\x18\v \x01(\tR\x05error\x1a8\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12(\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc2\x01\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
 	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12\x10\n" +
 	"\x03vmm\x18\x04 \x01(\tR\x03vmm\x12\x14\n" +
-	"\x05force\x18\x05 \x01(\bR\x05forceB\t\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\x12\x14\n" +
+	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x17\n" +
+	"\afork_of\x18\x15 \x01(\tR\x06forkOfB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xce\x01\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xe4\x01\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05files\x18\x02 \x03(\v2+.tidemark.v1.CreateVolumeRequest.FilesEntryR\x05files\x12\x1b\n" +
-	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x1a8\n" +
+	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12\x14\n" +
+	"\x05grant\x18\x14 \x01(\tR\x05grant\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\t\n" +
 	"\a_memory\"C\n" +
 	"\x14CreateVolumeResponse\x12+\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"?\n" +
+	"\x13ExtendVolumeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\tR\x05grant\"C\n" +
+	"\x14ExtendVolumeResponse\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"X\n" +
 	"\x12PrepareQemuRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1271,11 +1411,12 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xe4\x04\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xb9\x05\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
-	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12P\n" +
+	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12S\n" +
+	"\fExtendVolume\x12 .tidemark.v1.ExtendVolumeRequest\x1a!.tidemark.v1.ExtendVolumeResponse\x12P\n" +
 	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12P\n" +
@@ -1294,63 +1435,70 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                   // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),        // 1: tidemark.v1.OpenVolumeRequest
 	(*OpenVolumeResponse)(nil),       // 2: tidemark.v1.OpenVolumeResponse
 	(*CreateVolumeRequest)(nil),      // 3: tidemark.v1.CreateVolumeRequest
 	(*CreateVolumeResponse)(nil),     // 4: tidemark.v1.CreateVolumeResponse
-	(*PrepareQemuRequest)(nil),       // 5: tidemark.v1.PrepareQemuRequest
-	(*PrepareQemuResponse)(nil),      // 6: tidemark.v1.PrepareQemuResponse
-	(*CheckpointVolumeRequest)(nil),  // 7: tidemark.v1.CheckpointVolumeRequest
-	(*CheckpointVolumeResponse)(nil), // 8: tidemark.v1.CheckpointVolumeResponse
-	(*Qemu)(nil),                     // 9: tidemark.v1.Qemu
-	(*NoVm)(nil),                     // 10: tidemark.v1.NoVm
-	(*Firecracker)(nil),              // 11: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),       // 12: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),      // 13: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),       // 14: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),      // 15: tidemark.v1.ListVolumesResponse
-	(*GetAgentStatusRequest)(nil),    // 16: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),   // 17: tidemark.v1.GetAgentStatusResponse
-	nil,                              // 18: tidemark.v1.Volume.FilesEntry
-	nil,                              // 19: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                              // 20: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Snapshot)(nil),                 // 21: tidemark.v1.Snapshot
-	(*Problem)(nil),                  // 22: tidemark.v1.Problem
+	(*ExtendVolumeRequest)(nil),      // 5: tidemark.v1.ExtendVolumeRequest
+	(*ExtendVolumeResponse)(nil),     // 6: tidemark.v1.ExtendVolumeResponse
+	(*PrepareQemuRequest)(nil),       // 7: tidemark.v1.PrepareQemuRequest
+	(*PrepareQemuResponse)(nil),      // 8: tidemark.v1.PrepareQemuResponse
+	(*CheckpointVolumeRequest)(nil),  // 9: tidemark.v1.CheckpointVolumeRequest
+	(*CheckpointVolumeResponse)(nil), // 10: tidemark.v1.CheckpointVolumeResponse
+	(*Qemu)(nil),                     // 11: tidemark.v1.Qemu
+	(*NoVm)(nil),                     // 12: tidemark.v1.NoVm
+	(*Firecracker)(nil),              // 13: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),       // 14: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),      // 15: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),       // 16: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),      // 17: tidemark.v1.ListVolumesResponse
+	(*GetAgentStatusRequest)(nil),    // 18: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),   // 19: tidemark.v1.GetAgentStatusResponse
+	nil,                              // 20: tidemark.v1.Volume.FilesEntry
+	nil,                              // 21: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                              // 22: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                    // 23: tidemark.v1.Terms
+	(*Snapshot)(nil),                 // 24: tidemark.v1.Snapshot
+	(*Problem)(nil),                  // 25: tidemark.v1.Problem
 }
 var file_agent_proto_depIdxs = []int32{
-	18, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	0,  // 1: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	19, // 2: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
-	0,  // 3: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	20, // 4: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	11, // 5: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	9,  // 6: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	10, // 7: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	21, // 8: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	0,  // 9: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	22, // 10: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	1,  // 11: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 12: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 13: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	7,  // 14: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	12, // 15: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	14, // 16: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	16, // 17: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 18: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 19: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 20: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	8,  // 21: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	13, // 22: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	15, // 23: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	17, // 24: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	23, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	0,  // 2: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	21, // 3: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	0,  // 4: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	0,  // 5: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	22, // 6: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	13, // 7: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	11, // 8: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	12, // 9: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	24, // 10: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	0,  // 11: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	25, // 12: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	1,  // 13: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 14: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 15: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 16: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 17: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	14, // 18: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	16, // 19: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	18, // 20: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 21: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 22: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 23: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 24: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 25: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	15, // 26: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	17, // 27: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	19, // 28: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1362,7 +1510,7 @@ func file_agent_proto_init() {
 	file_repository_proto_init()
 	file_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	file_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_agent_proto_msgTypes[7].OneofWrappers = []any{
+	file_agent_proto_msgTypes[9].OneofWrappers = []any{
 		(*CheckpointVolumeRequest_Firecracker)(nil),
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
@@ -1373,7 +1521,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

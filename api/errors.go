@@ -32,6 +32,8 @@ const (
 	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
+	NotGranted       Reason = "not_granted"
+	GrantLapsed      Reason = "grant_lapsed"
 	Unauthenticated  Reason = "unauthenticated"
 	PermissionDenied Reason = "permission_denied"
 	Overloaded       Reason = "overloaded"
@@ -53,6 +55,8 @@ var codes = map[Reason]connect.Code{
 	DoesNotFit:       connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
+	NotGranted:       connect.CodePermissionDenied,
+	GrantLapsed:      connect.CodePermissionDenied,
 	Unauthenticated:  connect.CodeUnauthenticated,
 	PermissionDenied: connect.CodePermissionDenied,
 	Overloaded:       connect.CodeResourceExhausted,

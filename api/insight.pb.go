@@ -804,6 +804,7 @@ type Deletion struct {
 	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // 0 until the store has confirmed it
 	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                   // of a layer
 	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	By            *Actor                 `protobuf:"bytes,20,opt,name=by,proto3" json:"by,omitempty"` // who deleted a snapshot, if a caller with a credential did
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +865,13 @@ func (x *Deletion) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *Deletion) GetBy() *Actor {
+	if x != nil {
+		return x.By
+	}
+	return nil
 }
 
 var File_insight_proto protoreflect.FileDescriptor
@@ -928,12 +936,13 @@ const file_insight_proto_rawDesc = "" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\"t\n" +
 	"\x15ListDeletionsResponse\x123\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x15.tidemark.v1.DeletionR\tdeletions\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"Y\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"}\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03whyB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x03why\x18\x04 \x01(\tR\x03why\x12\"\n" +
+	"\x02by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\x02byB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_insight_proto_rawDescOnce sync.Once
@@ -966,6 +975,7 @@ var file_insight_proto_goTypes = []any{
 	(*Layer)(nil),                 // 14: tidemark.v1.Layer
 	(*Snapshot)(nil),              // 15: tidemark.v1.Snapshot
 	(*Hold)(nil),                  // 16: tidemark.v1.Hold
+	(*Actor)(nil),                 // 17: tidemark.v1.Actor
 }
 var file_insight_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
@@ -980,11 +990,12 @@ var file_insight_proto_depIdxs = []int32{
 	16, // 9: tidemark.v1.Relative.holds:type_name -> tidemark.v1.Hold
 	12, // 10: tidemark.v1.Relative.deletion:type_name -> tidemark.v1.Deletion
 	12, // 11: tidemark.v1.ListDeletionsResponse.deletions:type_name -> tidemark.v1.Deletion
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 12: tidemark.v1.Deletion.by:type_name -> tidemark.v1.Actor
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }

@@ -82,6 +82,8 @@ const (
 	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
 	// PeerServiceLookUpAgeProcedure is the fully-qualified name of the PeerService's LookUpAge RPC.
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
+	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
+	PeerServiceLookUpHoldProcedure = "/tidemark.v1.PeerService/LookUpHold"
 	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
 	// RPC.
 	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
@@ -118,6 +120,7 @@ type PeerServiceClient interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -255,6 +258,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 			connect.WithClientOptions(opts...),
 		),
+		lookUpHold: connect.NewClient[LookUpHoldRequest, LookUpHoldResponse](
+			httpClient,
+			baseURL+PeerServiceLookUpHoldProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("LookUpHold")),
+			connect.WithClientOptions(opts...),
+		),
 		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
 			httpClient,
 			baseURL+PeerServiceStampSnapshotProcedure,
@@ -304,6 +313,7 @@ type peerServiceClient struct {
 	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge          *connect.Client[LookUpAgeRequest, Snapshot]
+	lookUpHold         *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	stampSnapshot      *connect.Client[Ticket, TicketResponse]
 	clearSnapshot      *connect.Client[Ticket, TicketResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -490,6 +500,15 @@ func (c *peerServiceClient) LookUpAge(ctx context.Context, req *LookUpAgeRequest
 	return nil, err
 }
 
+// LookUpHold calls tidemark.v1.PeerService.LookUpHold.
+func (c *peerServiceClient) LookUpHold(ctx context.Context, req *LookUpHoldRequest) (*LookUpHoldResponse, error) {
+	response, err := c.lookUpHold.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
 func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
 	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
@@ -548,6 +567,7 @@ type PeerServiceHandler interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -681,6 +701,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceLookUpHoldHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceLookUpHoldProcedure,
+		svc.LookUpHold,
+		connect.WithSchema(peerServiceMethods.ByName("LookUpHold")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceStampSnapshotProcedure,
 		svc.StampSnapshot,
@@ -747,6 +773,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpAgeProcedure:
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
+		case PeerServiceLookUpHoldProcedure:
+			peerServiceLookUpHoldHandler.ServeHTTP(w, r)
 		case PeerServiceStampSnapshotProcedure:
 			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
@@ -842,6 +870,10 @@ func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHolde
 
 func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpAge is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpHold is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {

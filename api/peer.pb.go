@@ -29,8 +29,12 @@ type AddForwardedRequest struct {
 	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Request               *AddLayersRequest      `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	ParentPublishedUnixMs int64                  `protobuf:"varint,14,opt,name=parent_published_unix_ms,json=parentPublishedUnixMs,proto3" json:"parent_published_unix_ms,omitempty"` // snapshots of the new layers must come after this
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// What the sending shard found when it authorised the request. It does so again for each retry.
+	Terms          *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
+	Refusal        string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"` // a reason, such as "not_granted", or empty
+	RefusalMessage string `protobuf:"bytes,22,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddForwardedRequest) Reset() {
@@ -84,6 +88,27 @@ func (x *AddForwardedRequest) GetParentPublishedUnixMs() int64 {
 	return 0
 }
 
+func (x *AddForwardedRequest) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *AddForwardedRequest) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *AddForwardedRequest) GetRefusalMessage() string {
+	if x != nil {
+		return x.RefusalMessage
+	}
+	return ""
+}
+
 // Asks for a snapshot, even a deleted one. For a layer, the reply has only the creation time
 // of the latest snapshot of it, or of its nearest ancestor that has had one.
 type LookUpAgeRequest struct {
@@ -130,6 +155,119 @@ func (x *LookUpAgeRequest) GetId() string {
 	return ""
 }
 
+// Asks about a hold that a request cites.
+type LookUpHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Layer         string                 `protobuf:"bytes,2,opt,name=layer,proto3" json:"layer,omitempty"` // optional
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpHoldRequest) Reset() {
+	*x = LookUpHoldRequest{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpHoldRequest) ProtoMessage() {}
+
+func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpHoldRequest.ProtoReflect.Descriptor instead.
+func (*LookUpHoldRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LookUpHoldRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *LookUpHoldRequest) GetLayer() string {
+	if x != nil {
+		return x.Layer
+	}
+	return ""
+}
+
+type LookUpHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Live          bool                   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
+	Terms         *Terms                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	HasLayer      bool                   `protobuf:"varint,3,opt,name=has_layer,json=hasLayer,proto3" json:"has_layer,omitempty"` // the layer is in the hold's chain
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpHoldResponse) Reset() {
+	*x = LookUpHoldResponse{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpHoldResponse) ProtoMessage() {}
+
+func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
+func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LookUpHoldResponse) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *LookUpHoldResponse) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *LookUpHoldResponse) GetHasLayer() bool {
+	if x != nil {
+		return x.HasLayer
+	}
+	return false
+}
+
 // Which of these forwarded tokens have no record on the shard, and can never get one?
 type SettleForwardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -141,7 +279,7 @@ type SettleForwardsRequest struct {
 
 func (x *SettleForwardsRequest) Reset() {
 	*x = SettleForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +291,7 @@ func (x *SettleForwardsRequest) String() string {
 func (*SettleForwardsRequest) ProtoMessage() {}
 
 func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +304,7 @@ func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleForwardsRequest.ProtoReflect.Descriptor instead.
 func (*SettleForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettleForwardsRequest) GetShard() uint32 {
@@ -192,7 +330,7 @@ type SettleForwardsResponse struct {
 
 func (x *SettleForwardsResponse) Reset() {
 	*x = SettleForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +342,7 @@ func (x *SettleForwardsResponse) String() string {
 func (*SettleForwardsResponse) ProtoMessage() {}
 
 func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +355,7 @@ func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleForwardsResponse.ProtoReflect.Descriptor instead.
 func (*SettleForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettleForwardsResponse) GetSettled() [][]byte {
@@ -239,7 +377,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +389,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +402,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -298,7 +436,7 @@ type ReleaseLinkRequest struct {
 
 func (x *ReleaseLinkRequest) Reset() {
 	*x = ReleaseLinkRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +448,7 @@ func (x *ReleaseLinkRequest) String() string {
 func (*ReleaseLinkRequest) ProtoMessage() {}
 
 func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +461,7 @@ func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseLinkRequest) GetHold() string {
@@ -349,7 +487,7 @@ type GetOwnershipRequest struct {
 
 func (x *GetOwnershipRequest) Reset() {
 	*x = GetOwnershipRequest{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +499,7 @@ func (x *GetOwnershipRequest) String() string {
 func (*GetOwnershipRequest) ProtoMessage() {}
 
 func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +512,7 @@ func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetOwnershipRequest) GetShard() uint32 {
@@ -395,7 +533,7 @@ type WriteFinalRecordRequest struct {
 
 func (x *WriteFinalRecordRequest) Reset() {
 	*x = WriteFinalRecordRequest{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +545,7 @@ func (x *WriteFinalRecordRequest) String() string {
 func (*WriteFinalRecordRequest) ProtoMessage() {}
 
 func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +558,7 @@ func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteFinalRecordRequest) GetShard() uint32 {
@@ -438,7 +576,7 @@ type WriteFinalRecordResponse struct {
 
 func (x *WriteFinalRecordResponse) Reset() {
 	*x = WriteFinalRecordResponse{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +588,7 @@ func (x *WriteFinalRecordResponse) String() string {
 func (*WriteFinalRecordResponse) ProtoMessage() {}
 
 func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +601,7 @@ func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 type CountShardsRequest struct {
@@ -474,7 +612,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +624,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +637,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 type CountShardsResponse struct {
@@ -511,7 +649,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +661,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +674,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -560,7 +698,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +710,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +723,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -626,7 +764,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +776,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +789,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -679,7 +817,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +829,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +842,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -734,7 +872,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +884,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +897,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -807,7 +945,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +957,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +970,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -857,7 +995,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1007,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1020,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -897,7 +1035,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1047,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1060,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -949,7 +1087,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1099,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1112,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -1006,7 +1144,7 @@ type SettleShardRequest struct {
 
 func (x *SettleShardRequest) Reset() {
 	*x = SettleShardRequest{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1156,7 @@ func (x *SettleShardRequest) String() string {
 func (*SettleShardRequest) ProtoMessage() {}
 
 func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1169,7 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
 func (*SettleShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleShardRequest) GetShard() uint32 {
@@ -1085,7 +1223,7 @@ type SettleShardResponse struct {
 
 func (x *SettleShardResponse) Reset() {
 	*x = SettleShardResponse{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1235,7 @@ func (x *SettleShardResponse) String() string {
 func (*SettleShardResponse) ProtoMessage() {}
 
 func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1248,7 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
 func (*SettleShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleShardResponse) GetUnsettled() bool {
@@ -1181,7 +1319,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1331,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1344,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Link) GetToken() []byte {
@@ -1245,7 +1383,7 @@ type RemindRequest struct {
 
 func (x *RemindRequest) Reset() {
 	*x = RemindRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1395,7 @@ func (x *RemindRequest) String() string {
 func (*RemindRequest) ProtoMessage() {}
 
 func (x *RemindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1408,7 @@ func (x *RemindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindRequest.ProtoReflect.Descriptor instead.
 func (*RemindRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemindRequest) GetShard() uint32 {
@@ -1326,7 +1464,7 @@ type RemindResponse struct {
 
 func (x *RemindResponse) Reset() {
 	*x = RemindResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1476,7 @@ func (x *RemindResponse) String() string {
 func (*RemindResponse) ProtoMessage() {}
 
 func (x *RemindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1489,7 @@ func (x *RemindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemindResponse.ProtoReflect.Descriptor instead.
 func (*RemindResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemindResponse) GetUnheld() []*Link {
@@ -1388,7 +1526,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1538,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1551,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -1447,7 +1585,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1597,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1610,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -1500,7 +1638,7 @@ type RecordTicket struct {
 
 func (x *RecordTicket) Reset() {
 	*x = RecordTicket{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1650,7 @@ func (x *RecordTicket) String() string {
 func (*RecordTicket) ProtoMessage() {}
 
 func (x *RecordTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1663,7 @@ func (x *RecordTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordTicket.ProtoReflect.Descriptor instead.
 func (*RecordTicket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordTicket) GetEpoch() string {
@@ -1551,7 +1689,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1701,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1714,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 // For a layer of another shard, it reads this shard's link to it.
@@ -1590,7 +1728,7 @@ type ReadKeepersRequest struct {
 
 func (x *ReadKeepersRequest) Reset() {
 	*x = ReadKeepersRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1740,7 @@ func (x *ReadKeepersRequest) String() string {
 func (*ReadKeepersRequest) ProtoMessage() {}
 
 func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1753,7 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadKeepersRequest) GetShard() uint32 {
@@ -1641,7 +1779,7 @@ type ReadKeepersResponse struct {
 
 func (x *ReadKeepersResponse) Reset() {
 	*x = ReadKeepersResponse{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1791,7 @@ func (x *ReadKeepersResponse) String() string {
 func (*ReadKeepersResponse) ProtoMessage() {}
 
 func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1804,7 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
 func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
@@ -1688,7 +1826,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1838,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1851,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Keepers) GetRelative() *Relative {
@@ -1754,7 +1892,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1904,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1917,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -1805,7 +1943,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1955,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1968,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -1850,7 +1988,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2000,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2013,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -1902,7 +2040,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2052,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2065,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -1955,7 +2093,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2105,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2118,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2008,7 +2146,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2158,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2171,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ticket) GetSnapshot() string {
@@ -2058,7 +2196,7 @@ type TicketResponse struct {
 
 func (x *TicketResponse) Reset() {
 	*x = TicketResponse{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2208,7 @@ func (x *TicketResponse) String() string {
 func (*TicketResponse) ProtoMessage() {}
 
 func (x *TicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2221,7 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
 func (*TicketResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 // In these two, a page token is the last ID that the shard returned.
@@ -2097,7 +2235,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2247,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2260,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -2149,7 +2287,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2299,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2312,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -2196,13 +2334,23 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x9d\x01\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x8a\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
-	"\x18parent_published_unix_ms\x18\x0e \x01(\x03R\x15parentPublishedUnixMs\"\"\n" +
+	"\x18parent_published_unix_ms\x18\x0e \x01(\x03R\x15parentPublishedUnixMs\x12(\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
+	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
+	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\"\"\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"E\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
+	"\x11LookUpHoldRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
+	"\x05layer\x18\x02 \x01(\tR\x05layer\"o\n" +
+	"\x12LookUpHoldResponse\x12\x12\n" +
+	"\x04live\x18\x01 \x01(\bR\x04live\x12(\n" +
+	"\x05terms\x18\x02 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x1b\n" +
+	"\thas_layer\x18\x03 \x01(\bR\bhasLayer\"E\n" +
 	"\x15SettleForwardsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
@@ -2330,7 +2478,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xf7\x0e\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc6\x0f\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -2352,7 +2500,9 @@ const file_peer_proto_rawDesc = "" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
-	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12A\n" +
+	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
+	"\n" +
+	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12A\n" +
 	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -2370,137 +2520,144 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
-	(*SettleForwardsRequest)(nil),     // 2: tidemark.v1.SettleForwardsRequest
-	(*SettleForwardsResponse)(nil),    // 3: tidemark.v1.SettleForwardsResponse
-	(*PinForLinkRequest)(nil),         // 4: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),        // 5: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),       // 6: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),   // 7: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),  // 8: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),        // 9: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 10: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 11: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 12: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 13: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 14: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 15: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 16: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 17: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 18: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 19: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 20: tidemark.v1.SettleShardResponse
-	(*Link)(nil),                      // 21: tidemark.v1.Link
-	(*RemindRequest)(nil),             // 22: tidemark.v1.RemindRequest
-	(*RemindResponse)(nil),            // 23: tidemark.v1.RemindResponse
-	(*FindLinksRequest)(nil),          // 24: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),         // 25: tidemark.v1.FindLinksResponse
-	(*RecordTicket)(nil),              // 26: tidemark.v1.RecordTicket
-	(*DescribeNodeRequest)(nil),       // 27: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 28: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 29: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 30: tidemark.v1.Keepers
-	(*FindHoldsRequest)(nil),          // 31: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 32: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 33: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 34: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 35: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 36: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 37: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 38: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 39: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 41: tidemark.v1.AddLayersRequest
-	(*Dropped)(nil),                   // 42: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 43: tidemark.v1.Relative
-	(*Hold)(nil),                      // 44: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 45: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 46: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 47: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),         // 48: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 49: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 50: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                 // 51: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                // 52: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 53: tidemark.v1.ListSuspectsResponse
-	(*Snapshot)(nil),                  // 54: tidemark.v1.Snapshot
-	(*ListHoldsResponse)(nil),         // 55: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 56: tidemark.v1.ListSnapshotsResponse
+	(*LookUpHoldRequest)(nil),         // 2: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),        // 3: tidemark.v1.LookUpHoldResponse
+	(*SettleForwardsRequest)(nil),     // 4: tidemark.v1.SettleForwardsRequest
+	(*SettleForwardsResponse)(nil),    // 5: tidemark.v1.SettleForwardsResponse
+	(*PinForLinkRequest)(nil),         // 6: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),        // 7: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),       // 8: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),   // 9: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),  // 10: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),        // 11: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),       // 12: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                 // 13: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),      // 14: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),          // 15: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),         // 16: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),       // 17: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),      // 18: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),          // 19: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),         // 20: tidemark.v1.ListHostsResponse
+	(*SettleShardRequest)(nil),        // 21: tidemark.v1.SettleShardRequest
+	(*SettleShardResponse)(nil),       // 22: tidemark.v1.SettleShardResponse
+	(*Link)(nil),                      // 23: tidemark.v1.Link
+	(*RemindRequest)(nil),             // 24: tidemark.v1.RemindRequest
+	(*RemindResponse)(nil),            // 25: tidemark.v1.RemindResponse
+	(*FindLinksRequest)(nil),          // 26: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),         // 27: tidemark.v1.FindLinksResponse
+	(*RecordTicket)(nil),              // 28: tidemark.v1.RecordTicket
+	(*DescribeNodeRequest)(nil),       // 29: tidemark.v1.DescribeNodeRequest
+	(*ReadKeepersRequest)(nil),        // 30: tidemark.v1.ReadKeepersRequest
+	(*ReadKeepersResponse)(nil),       // 31: tidemark.v1.ReadKeepersResponse
+	(*Keepers)(nil),                   // 32: tidemark.v1.Keepers
+	(*FindHoldsRequest)(nil),          // 33: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),         // 34: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),        // 35: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),       // 36: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),       // 37: tidemark.v1.WeighHoldersRequest
+	(*Ticket)(nil),                    // 38: tidemark.v1.Ticket
+	(*TicketResponse)(nil),            // 39: tidemark.v1.TicketResponse
+	(*ListShardHoldsRequest)(nil),     // 40: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 41: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 42: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 43: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                     // 44: tidemark.v1.Terms
+	(*Dropped)(nil),                   // 45: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 46: tidemark.v1.Relative
+	(*Hold)(nil),                      // 47: tidemark.v1.Hold
+	(*ListHoldsRequest)(nil),          // 48: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 49: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 50: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),         // 51: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 52: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 53: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                 // 54: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                // 55: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 56: tidemark.v1.ListSuspectsResponse
+	(*Snapshot)(nil),                  // 57: tidemark.v1.Snapshot
+	(*ListHoldsResponse)(nil),         // 58: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 59: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	41, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	11, // 1: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	42, // 2: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	21, // 3: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
-	21, // 4: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
-	21, // 5: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
-	21, // 6: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	26, // 7: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
-	21, // 8: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	26, // 9: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
-	30, // 10: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	43, // 11: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	44, // 12: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	40, // 13: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	45, // 14: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	46, // 15: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	47, // 16: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 17: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	2,  // 18: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	4,  // 19: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	5,  // 20: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	9,  // 21: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	11, // 22: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	13, // 23: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	15, // 24: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	17, // 25: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	6,  // 26: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	7,  // 27: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	19, // 28: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	22, // 29: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
-	24, // 30: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	27, // 31: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	28, // 32: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	31, // 33: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	33, // 34: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	35, // 35: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 36: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	36, // 37: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	36, // 38: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	38, // 39: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	39, // 40: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	48, // 41: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	3,  // 42: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	49, // 43: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	50, // 44: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	10, // 45: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	12, // 46: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	14, // 47: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	16, // 48: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	18, // 49: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	51, // 50: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	8,  // 51: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	20, // 52: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	23, // 53: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
-	25, // 54: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	52, // 55: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	29, // 56: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	32, // 57: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	34, // 58: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	53, // 59: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	54, // 60: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	37, // 61: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	37, // 62: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	55, // 63: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	56, // 64: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	41, // [41:65] is the sub-list for method output_type
-	17, // [17:41] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	43, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	44, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	44, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	13, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	45, // 4: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	23, // 5: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
+	23, // 6: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
+	23, // 7: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
+	23, // 8: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	28, // 9: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
+	23, // 10: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	28, // 11: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
+	32, // 12: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	46, // 13: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	47, // 14: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	42, // 15: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	48, // 16: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	49, // 17: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	50, // 18: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 19: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	4,  // 20: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	6,  // 21: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	7,  // 22: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	11, // 23: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	13, // 24: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	15, // 25: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	17, // 26: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	19, // 27: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	8,  // 28: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	9,  // 29: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	21, // 30: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	24, // 31: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	26, // 32: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	29, // 33: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	30, // 34: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	33, // 35: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	35, // 36: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	37, // 37: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 38: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 39: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	38, // 40: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	38, // 41: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	40, // 42: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	41, // 43: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	51, // 44: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	5,  // 45: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	52, // 46: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	53, // 47: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	12, // 48: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	14, // 49: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	16, // 50: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	18, // 51: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	20, // 52: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	54, // 53: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	10, // 54: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	22, // 55: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	25, // 56: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	27, // 57: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	55, // 58: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	31, // 59: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	34, // 60: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	36, // 61: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	56, // 62: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	57, // 63: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,  // 64: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	39, // 65: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	39, // 66: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	58, // 67: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	59, // 68: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	44, // [44:69] is the sub-list for method output_type
+	19, // [19:44] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2511,14 +2668,14 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
-	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

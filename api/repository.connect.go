@@ -21,6 +21,8 @@
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
+//   not_granted         PermissionDenied     no grant, cited hold or scope of the key allows it
+//   grant_lapsed        PermissionDenied     the grant is past its deadline, or it or its key is revoked
 //   unauthenticated, permission_denied
 //   overloaded          ResourceExhausted
 //   unavailable         Unavailable

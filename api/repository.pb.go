@@ -21,6 +21,8 @@
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
+//   not_granted         PermissionDenied     no grant, cited hold or scope of the key allows it
+//   grant_lapsed        PermissionDenied     the grant is past its deadline, or it or its key is revoked
 //   unauthenticated, permission_denied
 //   overloaded          ResourceExhausted
 //   unavailable         Unavailable
@@ -342,6 +344,7 @@ type Holder struct {
 	Suspect            bool                   `protobuf:"varint,9,opt,name=suspect,proto3" json:"suspect,omitempty"`                      // it has missed its heartbeats; it keeps its holds and is served as before
 	SuspectSinceUnixMs int64                  `protobuf:"varint,10,opt,name=suspect_since_unix_ms,json=suspectSinceUnixMs,proto3" json:"suspect_since_unix_ms,omitempty"`
 	NotFencedBecause   string                 `protobuf:"bytes,11,opt,name=not_fenced_because,json=notFencedBecause,proto3" json:"not_fenced_because,omitempty"` // what came of the fence agent's last turn
+	FencedBy           *Actor                 `protobuf:"bytes,20,opt,name=fenced_by,json=fencedBy,proto3" json:"fenced_by,omitempty"`                           // absent if the fence agent did it, or the cluster has no credentials
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -453,6 +456,13 @@ func (x *Holder) GetNotFencedBecause() string {
 	return ""
 }
 
+func (x *Holder) GetFencedBy() *Actor {
+	if x != nil {
+		return x.FencedBy
+	}
+	return nil
+}
+
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -460,6 +470,7 @@ type Hold struct {
 	Layer         string                 `protobuf:"bytes,3,opt,name=layer,proto3" json:"layer,omitempty"`
 	Token         string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"` // a retry that comes after the release says so; it never holds again
+	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`       // absent unless it comes from a grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +540,13 @@ func (x *Hold) GetReleased() bool {
 	return false
 }
 
+func (x *Hold) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -543,7 +561,8 @@ type Snapshot struct {
 	ExpiresUnixMs int64                  `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
 	// Set only if the clocks disagreed when it was published: the latest time at which that may
 	// have been. Retention counts its age from this.
-	LatestCreatedUnixMs int64 `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
+	LatestCreatedUnixMs int64  `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
+	PublishedBy         *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -655,6 +674,262 @@ func (x *Snapshot) GetLatestCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Snapshot) GetPublishedBy() *Actor {
+	if x != nil {
+		return x.PublishedBy
+	}
+	return nil
+}
+
+// What a host may do on the strength of a hold. They come from a grant; see docs/grants.md.
+type Terms struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`                                                                                 // the ID of the API key that signed the grant
+	Token          string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                                                             // the grant's
+	Snapshot       string                 `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                                                       // the one that the grant named, if any
+	Namespace      string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`                                                                     // where the host may write; empty if it may only read
+	Labels         map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // every snapshot that it publishes gets these
+	HostLabels     []string               `protobuf:"bytes,6,rep,name=host_labels,json=hostLabels,proto3" json:"host_labels,omitempty"`                                                 // the names of further labels, whose values the host may choose
+	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // for writing
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_repository_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Terms) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Terms) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Terms) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Terms) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Terms) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Terms) GetHostLabels() []string {
+	if x != nil {
+		return x.HostLabels
+	}
+	return nil
+}
+
+func (x *Terms) GetDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+// Who did something. On a cluster with no credentials, only `holder` is known.
+type Actor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Credential    string                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`                // the ID of a certificate or of an API key
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                            // the name in that credential
+	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`                        // only for a publish
+	GrantedBy     string                 `protobuf:"bytes,4,opt,name=granted_by,json=grantedBy,proto3" json:"granted_by,omitempty"` // the ID of the API key whose grant allowed a host's publish
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Actor) Reset() {
+	*x = Actor{}
+	mi := &file_repository_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Actor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Actor) ProtoMessage() {}
+
+func (x *Actor) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Actor.ProtoReflect.Descriptor instead.
+func (*Actor) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Actor) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *Actor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Actor) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Actor) GetGrantedBy() string {
+	if x != nil {
+		return x.GrantedBy
+	}
+	return ""
+}
+
+// Who is calling. The first node that a request reaches fills this in for the others, and
+// discards whatever a client has put there.
+type Caller struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Credential string                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"` // the ID of a certificate or of an API key
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role       string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"` // "host", "user" or "admin"
+	// A user's namespaces. One that ends in "*" stands for all that begin with the rest.
+	Read          []string `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
+	Write         []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"` // these can be read too
+	SignsGrants   bool     `protobuf:"varint,6,opt,name=signs_grants,json=signsGrants,proto3" json:"signs_grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_repository_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Caller) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *Caller) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Caller) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Caller) GetRead() []string {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Caller) GetWrite() []string {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *Caller) GetSignsGrants() bool {
+	if x != nil {
+		return x.SignsGrants
+	}
+	return false
+}
+
 // A holder is one life of one host. The same host and boot_id give the same holder, so an
 // agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody.
 type RegisterHostRequest struct {
@@ -667,7 +942,7 @@ type RegisterHostRequest struct {
 
 func (x *RegisterHostRequest) Reset() {
 	*x = RegisterHostRequest{}
-	mi := &file_repository_proto_msgTypes[6]
+	mi := &file_repository_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +954,7 @@ func (x *RegisterHostRequest) String() string {
 func (*RegisterHostRequest) ProtoMessage() {}
 
 func (x *RegisterHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[6]
+	mi := &file_repository_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +967,7 @@ func (x *RegisterHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHostRequest.ProtoReflect.Descriptor instead.
 func (*RegisterHostRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{6}
+	return file_repository_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterHostRequest) GetHost() string {
@@ -718,7 +993,7 @@ type RegisterHostResponse struct {
 
 func (x *RegisterHostResponse) Reset() {
 	*x = RegisterHostResponse{}
-	mi := &file_repository_proto_msgTypes[7]
+	mi := &file_repository_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1005,7 @@ func (x *RegisterHostResponse) String() string {
 func (*RegisterHostResponse) ProtoMessage() {}
 
 func (x *RegisterHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[7]
+	mi := &file_repository_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1018,7 @@ func (x *RegisterHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHostResponse.ProtoReflect.Descriptor instead.
 func (*RegisterHostResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{7}
+	return file_repository_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterHostResponse) GetHolder() string {
@@ -765,7 +1040,7 @@ type ListHoldersRequest struct {
 
 func (x *ListHoldersRequest) Reset() {
 	*x = ListHoldersRequest{}
-	mi := &file_repository_proto_msgTypes[8]
+	mi := &file_repository_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1052,7 @@ func (x *ListHoldersRequest) String() string {
 func (*ListHoldersRequest) ProtoMessage() {}
 
 func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[8]
+	mi := &file_repository_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1065,7 @@ func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{8}
+	return file_repository_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListHoldersRequest) GetHost() string {
@@ -824,7 +1099,7 @@ type ListHoldersResponse struct {
 
 func (x *ListHoldersResponse) Reset() {
 	*x = ListHoldersResponse{}
-	mi := &file_repository_proto_msgTypes[9]
+	mi := &file_repository_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1111,7 @@ func (x *ListHoldersResponse) String() string {
 func (*ListHoldersResponse) ProtoMessage() {}
 
 func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[9]
+	mi := &file_repository_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1124,7 @@ func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{9}
+	return file_repository_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListHoldersResponse) GetHolders() []*Holder {
@@ -877,7 +1152,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_repository_proto_msgTypes[10]
+	mi := &file_repository_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1164,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[10]
+	mi := &file_repository_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1177,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{10}
+	return file_repository_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetHolder() string {
@@ -921,7 +1196,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_repository_proto_msgTypes[11]
+	mi := &file_repository_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1208,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[11]
+	mi := &file_repository_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1221,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{11}
+	return file_repository_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetIntervalMs() int64 {
@@ -962,13 +1237,14 @@ type FenceHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceHostRequest) Reset() {
 	*x = FenceHostRequest{}
-	mi := &file_repository_proto_msgTypes[12]
+	mi := &file_repository_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1256,7 @@ func (x *FenceHostRequest) String() string {
 func (*FenceHostRequest) ProtoMessage() {}
 
 func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[12]
+	mi := &file_repository_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1269,7 @@ func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostRequest.ProtoReflect.Descriptor instead.
 func (*FenceHostRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{12}
+	return file_repository_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FenceHostRequest) GetHolder() string {
@@ -1010,6 +1286,13 @@ func (x *FenceHostRequest) GetReason() string {
 	return ""
 }
 
+func (x *FenceHostRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type FenceHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1018,7 +1301,7 @@ type FenceHostResponse struct {
 
 func (x *FenceHostResponse) Reset() {
 	*x = FenceHostResponse{}
-	mi := &file_repository_proto_msgTypes[13]
+	mi := &file_repository_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1313,7 @@ func (x *FenceHostResponse) String() string {
 func (*FenceHostResponse) ProtoMessage() {}
 
 func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[13]
+	mi := &file_repository_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1326,7 @@ func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostResponse.ProtoReflect.Descriptor instead.
 func (*FenceHostResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{13}
+	return file_repository_proto_rawDescGZIP(), []int{16}
 }
 
 type PinRequest struct {
@@ -1054,17 +1337,24 @@ type PinRequest struct {
 	//
 	//	*PinRequest_Snapshot
 	//	*PinRequest_Layer
-	Target        isPinRequest_Target `protobuf_oneof:"target"`
-	Presign       bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                    // send URLs and a renewal too; it is not part of the request's identity
-	PackUrls      bool                `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"` // likewise; the node may send packed_urls in place of each layer's transfer
-	Packed        bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`                     // likewise; unless it sends transfers, the node may send packed_chain in place of chain
+	Target   isPinRequest_Target `protobuf_oneof:"target"`
+	Presign  bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                    // send URLs and a renewal too; it is not part of the request's identity
+	PackUrls bool                `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"` // likewise; the node may send packed_urls in place of each layer's transfer
+	Packed   bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`                     // likewise; unless it sends transfers, the node may send packed_chain in place of chain
+	// A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+	// identity, and a retry needs neither. A grant names this request's token and snapshot.
+	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`
+	// Up to three live holds of the caller's, which together have the layers that the request names.
+	// A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot.
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_repository_proto_msgTypes[14]
+	mi := &file_repository_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1366,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[14]
+	mi := &file_repository_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1379,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{14}
+	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinRequest) GetToken() string {
@@ -1152,6 +1442,27 @@ func (x *PinRequest) GetPacked() bool {
 	return false
 }
 
+func (x *PinRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+func (x *PinRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
+}
+
+func (x *PinRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type isPinRequest_Target interface {
 	isPinRequest_Target()
 }
@@ -1181,7 +1492,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1504,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1517,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{15}
+	return file_repository_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinResponse) GetHold() *Hold {
@@ -1255,7 +1566,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1578,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1591,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{16}
+	return file_repository_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Renewal) GetAfterMs() int64 {
@@ -1311,7 +1622,7 @@ type PackedURLs struct {
 
 func (x *PackedURLs) Reset() {
 	*x = PackedURLs{}
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1634,7 @@ func (x *PackedURLs) String() string {
 func (*PackedURLs) ProtoMessage() {}
 
 func (x *PackedURLs) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1647,7 @@ func (x *PackedURLs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
 func (*PackedURLs) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{17}
+	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PackedURLs) GetPrefixes() []string {
@@ -1380,7 +1691,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1703,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1716,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{18}
+	return file_repository_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHoldRequest) GetHold() string {
@@ -1444,7 +1755,7 @@ type GetHoldResponse struct {
 
 func (x *GetHoldResponse) Reset() {
 	*x = GetHoldResponse{}
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1767,7 @@ func (x *GetHoldResponse) String() string {
 func (*GetHoldResponse) ProtoMessage() {}
 
 func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1780,7 @@ func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{19}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHoldResponse) GetHold() *Hold {
@@ -1524,7 +1835,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1847,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1860,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{20}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -1618,7 +1929,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1941,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1954,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -1661,7 +1972,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1984,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1997,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 type ListHoldsRequest struct {
@@ -1700,7 +2011,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2023,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2036,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -1759,7 +2070,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +2082,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +2095,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1811,15 +2122,18 @@ type AddLayersRequest struct {
 	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
-	Hold          string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
-	Namespace     string `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"` // which pays for the layers until they are deleted; empty means "default"
+	Hold          string   `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	Namespace     string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`                     // which pays for the layers until they are deleted; empty means "default"
+	Grant         string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2145,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2158,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -1896,6 +2210,27 @@ func (x *AddLayersRequest) GetNamespace() string {
 	return ""
 }
 
+func (x *AddLayersRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+func (x *AddLayersRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
+}
+
+func (x *AddLayersRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type AddLayersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -1906,7 +2241,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2253,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2266,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -1953,13 +2288,14 @@ func (x *AddLayersResponse) GetLayers() []*Layer {
 type SealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2307,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2320,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -1992,6 +2328,13 @@ func (x *SealRequest) GetLayer() string {
 		return x.Layer
 	}
 	return ""
+}
+
+func (x *SealRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
 }
 
 type SealResponse struct {
@@ -2002,7 +2345,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2357,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,19 +2370,20 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 type GetLayerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2395,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2408,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -2072,6 +2416,13 @@ func (x *GetLayerRequest) GetLayer() string {
 		return x.Layer
 	}
 	return ""
+}
+
+func (x *GetLayerRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
 }
 
 type GetLayerResponse struct {
@@ -2083,7 +2434,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2446,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2459,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -2131,15 +2482,18 @@ type PublishRequest struct {
 	Follows string `protobuf:"bytes,6,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The ID of a snapshot that has the same content, namespace and labels. The new one keeps
 	// its age. If it has been deleted, the request is refused with snapshot_deleted.
-	CopyOf        string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
-	TtlMs         int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
+	CopyOf string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
+	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2505,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2518,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -2223,6 +2577,20 @@ func (x *PublishRequest) GetTtlMs() int64 {
 	return 0
 }
 
+func (x *PublishRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type PublishResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -2232,7 +2600,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2612,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2625,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -2273,13 +2641,14 @@ type DeleteSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	ReplacedBy    string                 `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the ID of a copy that takes its place, as in a squash
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                          // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2660,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2673,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -2321,6 +2690,13 @@ func (x *DeleteSnapshotRequest) GetReplacedBy() string {
 	return ""
 }
 
+func (x *DeleteSnapshotRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type DeleteSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedBy    string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // as given by the request that deleted it, which may be an earlier one
@@ -2331,7 +2707,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2719,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2732,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -2376,13 +2752,14 @@ func (x *DeleteSnapshotResponse) GetUnknown() bool {
 type GetSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2771,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2784,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -2415,6 +2792,13 @@ func (x *GetSnapshotRequest) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *GetSnapshotRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
 }
 
 type GetSnapshotResponse struct {
@@ -2427,7 +2811,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2823,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2836,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -2486,7 +2870,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2882,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2895,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -2573,7 +2957,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2969,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2982,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2627,7 +3011,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +3023,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +3036,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Name) GetName() string {
@@ -2682,7 +3066,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +3078,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +3091,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -2747,7 +3131,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3143,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3156,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -2786,13 +3170,14 @@ func (x *SetNameResponse) GetPrevious() string {
 type GetNameRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +3189,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +3202,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -2825,6 +3210,13 @@ func (x *GetNameRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetNameRequest) GetCitedHolds() []string {
+	if x != nil {
+		return x.CitedHolds
+	}
+	return nil
 }
 
 type GetNameResponse struct {
@@ -2836,7 +3228,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3240,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3253,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -2883,7 +3275,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3287,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3300,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -2949,7 +3341,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3353,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3366,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -3001,7 +3393,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3405,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3418,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 type GetTopologyResponse struct {
@@ -3041,7 +3433,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3445,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3458,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -3107,7 +3499,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3511,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3524,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -3167,7 +3559,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x03\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
@@ -3181,13 +3573,15 @@ const file_repository_proto_rawDesc = "" +
 	"\asuspect\x18\t \x01(\bR\asuspect\x121\n" +
 	"\x15suspect_since_unix_ms\x18\n" +
 	" \x01(\x03R\x12suspectSinceUnixMs\x12,\n" +
-	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\"v\n" +
+	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\x12/\n" +
+	"\tfenced_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\bfencedBy\"\xa0\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"\xa5\x03\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xdc\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3199,10 +3593,40 @@ const file_repository_proto_rawDesc = "" +
 	"\x05depth\x18\b \x01(\x05R\x05depth\x12\x18\n" +
 	"\amissing\x18\x0f \x01(\bR\amissing\x12&\n" +
 	"\x0fexpires_unix_ms\x18( \x01(\x03R\rexpiresUnixMs\x123\n" +
-	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x1a9\n" +
+	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x125\n" +
+	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
+	"\x05Terms\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x1c\n" +
+	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x126\n" +
+	"\x06labels\x18\x05 \x03(\v2\x1e.tidemark.v1.Terms.LabelsEntryR\x06labels\x12\x1f\n" +
+	"\vhost_labels\x18\x06 \x03(\tR\n" +
+	"hostLabels\x12(\n" +
+	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
+	"\x05Actor\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\tR\n" +
+	"credential\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x1d\n" +
+	"\n" +
+	"granted_by\x18\x04 \x01(\tR\tgrantedBy\"\x9d\x01\n" +
+	"\x06Caller\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\tR\n" +
+	"credential\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
+	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
+	"\x05write\x18\x05 \x03(\tR\x05write\x12!\n" +
+	"\fsigns_grants\x18\x06 \x01(\bR\vsignsGrants\"B\n" +
 	"\x13RegisterHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\".\n" +
@@ -3220,11 +3644,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\"4\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
-	"intervalMs\"B\n" +
+	"intervalMs\"o\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x13\n" +
-	"\x11FenceHostResponse\"\xc9\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
+	"\x11FenceHostResponse\"\xad\x02\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -3233,7 +3658,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +
 	"\tpack_urls\x18\x0e \x01(\bR\bpackUrls\x12\x16\n" +
-	"\x06packed\x18\x0f \x01(\bR\x06packedB\b\n" +
+	"\x06packed\x18\x0f \x01(\bR\x06packed\x12\x14\n" +
+	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06callerB\b\n" +
 	"\x06target\"\x85\x02\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
@@ -3286,7 +3715,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd4\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb8\x02\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -3294,17 +3723,25 @@ const file_repository_proto_rawDesc = "" +
 	"\x06layers\x18\x04 \x03(\v2\x16.tidemark.v1.LayerSpecR\x06layers\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x12\n" +
 	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x1c\n" +
-	"\tnamespace\x18( \x01(\tR\tnamespace\"f\n" +
+	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x14\n" +
+	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
-	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"#\n" +
+	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"D\n" +
 	"\vSealRequest\x12\x14\n" +
-	"\x05layer\x18\x01 \x01(\tR\x05layer\"\x0e\n" +
-	"\fSealResponse\"'\n" +
+	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\"\x0e\n" +
+	"\fSealResponse\"H\n" +
 	"\x0fGetLayerRequest\x12\x14\n" +
-	"\x05layer\x18\x01 \x01(\tR\x05layer\"<\n" +
+	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xb6\x02\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x84\x03\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -3313,22 +3750,28 @@ const file_repository_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\tR\afollows\x12\x17\n" +
 	"\acopy_of\x18\a \x01(\tR\x06copyOf\x12\x15\n" +
-	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x1a9\n" +
+	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"T\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\x81\x01\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
-	"replacedBy\"S\n" +
+	"replacedBy\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"S\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
-	"\aunknown\x18\x02 \x01(\bR\aunknown\"0\n" +
+	"\aunknown\x18\x02 \x01(\bR\aunknown\"Q\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"r\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\"r\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\xd1\x02\n" +
@@ -3357,9 +3800,11 @@ const file_repository_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\tH\x00R\bexpected\x88\x01\x01B\v\n" +
 	"\t_expected\"-\n" +
 	"\x0fSetNameResponse\x12\x1a\n" +
-	"\bprevious\x18\x01 \x01(\tR\bprevious\"$\n" +
+	"\bprevious\x18\x01 \x01(\tR\bprevious\"E\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vcited_holds\x18\x15 \x03(\tR\n" +
+	"citedHolds\"-\n" +
 	"\x0fGetNameResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x82\x01\n" +
 	"\x10ListNamesRequest\x12\x16\n" +
@@ -3422,7 +3867,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                // 0: tidemark.v1.LayerState
 	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
@@ -3431,125 +3876,138 @@ var file_repository_proto_goTypes = []any{
 	(*Holder)(nil),                 // 4: tidemark.v1.Holder
 	(*Hold)(nil),                   // 5: tidemark.v1.Hold
 	(*Snapshot)(nil),               // 6: tidemark.v1.Snapshot
-	(*RegisterHostRequest)(nil),    // 7: tidemark.v1.RegisterHostRequest
-	(*RegisterHostResponse)(nil),   // 8: tidemark.v1.RegisterHostResponse
-	(*ListHoldersRequest)(nil),     // 9: tidemark.v1.ListHoldersRequest
-	(*ListHoldersResponse)(nil),    // 10: tidemark.v1.ListHoldersResponse
-	(*HeartbeatRequest)(nil),       // 11: tidemark.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 12: tidemark.v1.HeartbeatResponse
-	(*FenceHostRequest)(nil),       // 13: tidemark.v1.FenceHostRequest
-	(*FenceHostResponse)(nil),      // 14: tidemark.v1.FenceHostResponse
-	(*PinRequest)(nil),             // 15: tidemark.v1.PinRequest
-	(*PinResponse)(nil),            // 16: tidemark.v1.PinResponse
-	(*Renewal)(nil),                // 17: tidemark.v1.Renewal
-	(*PackedURLs)(nil),             // 18: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),         // 19: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),        // 20: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),            // 21: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),         // 22: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 23: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),       // 24: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 25: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),       // 26: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),      // 27: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),            // 28: tidemark.v1.SealRequest
-	(*SealResponse)(nil),           // 29: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),        // 30: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),       // 31: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),         // 32: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),        // 33: tidemark.v1.PublishResponse
-	(*DeleteSnapshotRequest)(nil),  // 34: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 35: tidemark.v1.DeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),     // 36: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 37: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 38: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 39: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                   // 40: tidemark.v1.Name
-	(*SetNameRequest)(nil),         // 41: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),        // 42: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),         // 43: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),        // 44: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),       // 45: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),      // 46: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),     // 47: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),    // 48: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),            // 49: tidemark.v1.ErrorDetail
-	nil,                            // 50: tidemark.v1.Transfer.HeadersEntry
-	nil,                            // 51: tidemark.v1.Snapshot.LabelsEntry
-	nil,                            // 52: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                            // 53: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	(*Terms)(nil),                  // 7: tidemark.v1.Terms
+	(*Actor)(nil),                  // 8: tidemark.v1.Actor
+	(*Caller)(nil),                 // 9: tidemark.v1.Caller
+	(*RegisterHostRequest)(nil),    // 10: tidemark.v1.RegisterHostRequest
+	(*RegisterHostResponse)(nil),   // 11: tidemark.v1.RegisterHostResponse
+	(*ListHoldersRequest)(nil),     // 12: tidemark.v1.ListHoldersRequest
+	(*ListHoldersResponse)(nil),    // 13: tidemark.v1.ListHoldersResponse
+	(*HeartbeatRequest)(nil),       // 14: tidemark.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),      // 15: tidemark.v1.HeartbeatResponse
+	(*FenceHostRequest)(nil),       // 16: tidemark.v1.FenceHostRequest
+	(*FenceHostResponse)(nil),      // 17: tidemark.v1.FenceHostResponse
+	(*PinRequest)(nil),             // 18: tidemark.v1.PinRequest
+	(*PinResponse)(nil),            // 19: tidemark.v1.PinResponse
+	(*Renewal)(nil),                // 20: tidemark.v1.Renewal
+	(*PackedURLs)(nil),             // 21: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),         // 22: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),        // 23: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),            // 24: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),         // 25: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 26: tidemark.v1.ReleaseResponse
+	(*ListHoldsRequest)(nil),       // 27: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),      // 28: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),       // 29: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),      // 30: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),            // 31: tidemark.v1.SealRequest
+	(*SealResponse)(nil),           // 32: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),        // 33: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),       // 34: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),         // 35: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),        // 36: tidemark.v1.PublishResponse
+	(*DeleteSnapshotRequest)(nil),  // 37: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 38: tidemark.v1.DeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),     // 39: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),    // 40: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 41: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 42: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                   // 43: tidemark.v1.Name
+	(*SetNameRequest)(nil),         // 44: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),        // 45: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),         // 46: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),        // 47: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),       // 48: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),      // 49: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),     // 50: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),    // 51: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),            // 52: tidemark.v1.ErrorDetail
+	nil,                            // 53: tidemark.v1.Transfer.HeadersEntry
+	nil,                            // 54: tidemark.v1.Snapshot.LabelsEntry
+	nil,                            // 55: tidemark.v1.Terms.LabelsEntry
+	nil,                            // 56: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                            // 57: tidemark.v1.ListSnapshotsRequest.LabelsEntry
 }
 var file_repository_proto_depIdxs = []int32{
 	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	50, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	53, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
-	51, // 5: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	4,  // 6: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	5,  // 7: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 8: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	17, // 9: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	18, // 10: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	21, // 11: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	5,  // 12: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 13: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	17, // 14: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	5,  // 15: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 16: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	5,  // 17: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 18: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	2,  // 19: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	52, // 20: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	6,  // 21: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	6,  // 22: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 23: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	53, // 24: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 25: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	40, // 26: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	7,  // 27: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	9,  // 28: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	11, // 29: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	13, // 30: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	15, // 31: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	19, // 32: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	22, // 33: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	24, // 34: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	26, // 35: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	28, // 36: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	30, // 37: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	32, // 38: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	34, // 39: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	36, // 40: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	38, // 41: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	41, // 42: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	43, // 43: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	45, // 44: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	47, // 45: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	8,  // 46: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	10, // 47: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	12, // 48: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	14, // 49: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	16, // 50: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	20, // 51: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	23, // 52: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	25, // 53: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	27, // 54: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	29, // 55: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	31, // 56: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	33, // 57: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	35, // 58: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	37, // 59: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	39, // 60: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	42, // 61: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	44, // 62: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	46, // 63: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	48, // 64: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	46, // [46:65] is the sub-list for method output_type
-	27, // [27:46] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
+	7,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
+	54, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	8,  // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
+	55, // 9: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	4,  // 10: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	9,  // 11: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	9,  // 12: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 13: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 14: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	20, // 15: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	21, // 16: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	24, // 17: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	5,  // 18: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 19: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	20, // 20: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	5,  // 21: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 22: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	9,  // 23: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 24: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 25: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	2,  // 26: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	56, // 27: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	9,  // 28: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 29: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	9,  // 30: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 31: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 32: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	57, // 33: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 34: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	43, // 35: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	10, // 36: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	12, // 37: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	14, // 38: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	16, // 39: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	18, // 40: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	22, // 41: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	25, // 42: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	27, // 43: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	29, // 44: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	31, // 45: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	33, // 46: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	35, // 47: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	37, // 48: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	39, // 49: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	41, // 50: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	44, // 51: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	46, // 52: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	48, // 53: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	50, // 54: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	11, // 55: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	13, // 56: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	15, // 57: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	17, // 58: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	19, // 59: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	23, // 60: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	26, // 61: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	28, // 62: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	30, // 63: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	32, // 64: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	34, // 65: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	36, // 66: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	38, // 67: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	40, // 68: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	42, // 69: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	45, // 70: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	47, // 71: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	49, // 72: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	51, // 73: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	55, // [55:74] is the sub-list for method output_type
+	36, // [36:55] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -3557,18 +4015,18 @@ func file_repository_proto_init() {
 	if File_repository_proto != nil {
 		return
 	}
-	file_repository_proto_msgTypes[14].OneofWrappers = []any{
+	file_repository_proto_msgTypes[17].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 	}
-	file_repository_proto_msgTypes[40].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

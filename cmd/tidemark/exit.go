@@ -35,7 +35,7 @@ var exitCodes = []struct {
 		layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, errReplaced,
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},
-	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied}},
+	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed}},
 	{7, "no answer in time; it may or may not have taken effect", []error{api.Unavailable, api.Overloaded}},
 }
 

@@ -33,6 +33,8 @@ type Catalog interface {
 
 // A Guard stands before all that a node serves.
 type Guard struct {
+	api.UnimplementedAccessServiceHandler
+
 	// Proofs checks the proofs of holds. Set it before the first call.
 	Proofs *proof.Signer
 

@@ -55,6 +55,10 @@ func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) 
 	return &api.CreateVolumeResponse{Volume: a.describe(v)}, nil
 }
 
+func (a *agent) ExtendVolume(context.Context, *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
+	return nil, api.Errorf(api.InvalidArgument, "this agent does not take grants yet")
+}
+
 // lockName keeps other opens and closes of a name waiting.
 func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err error) {
 	err = layer.CheckName(name)

@@ -38,6 +38,8 @@ const (
 	UnknownName
 	NameMoved
 	SnapshotNamed
+	NotGranted
+	GrantLapsed
 )
 
 func (r Refusal) Error() string {
@@ -50,6 +52,10 @@ func (r Refusal) Error() string {
 		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
 	case LayerNotSealed:
 		return "the bytes of the layer or of an ancestor are missing, wrong or not yet verified; upload what was declared, seal it, and use a new token"
+	case NotGranted:
+		return "no grant, cited hold or scope allows this"
+	case GrantLapsed:
+		return "the grant is past its deadline or revoked; ask the scheduler for another"
 	case ChainTooDeep:
 		return "a chain has at most 60 layers; start a new chain"
 	case HolderFenced:

@@ -76,7 +76,7 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (record, 
 
 func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
 	id := ids.Hold{Shard: tx.shard, Holder: req.Holder.Number, Serial: tx.newSerial()}
-	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token, snapshot: snapshot})
+	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, snapshot: snapshot})
 	tx.mark(heldKey(layer.Serial, id.Serial))
 	tx.State.Counts.Holds++
 	return record{outcome: held, serial: id.Serial, layer: layer.Serial}
@@ -90,12 +90,9 @@ func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
 	if rec.outcome != held {
 		return Hold{}, TokenMismatch
 	}
-	return Hold{
-		ID:       ids.Hold{Shard: tx.shard, Holder: rec.holder, Serial: rec.serial},
-		Layer:    tx.layerID(rec.layer),
-		Token:    token,
-		Released: !tx.lives(rec),
-	}, nil
+	h := Hold{ID: ids.Hold{Shard: tx.shard, Holder: rec.holder, Serial: rec.serial}, Layer: tx.layerID(rec.layer), Token: token}
+	h.Released = !tx.get(holdKey(h.ID), &h)
+	return h, nil
 }
 
 // Release ends a hold, if it is there. It cannot end a link's hold.
@@ -272,7 +269,7 @@ type Publish struct {
 
 // Publish seals the head if need be, and makes it a snapshot.
 func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
-	s := Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, token: req.Token}
+	s := Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, PublishedBy: tx.Actor, token: req.Token}
 	rec, err := tx.once(req.Request, func() (record, error) {
 		if err := tx.admit(req.Holder); err != nil {
 			return record{}, err
@@ -303,6 +300,8 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		return today, nil
 	}
 	s.ID = today.ID
+	s.Namespace = cmp.Or(today.Namespace, s.Namespace)
+	s.PublishedBy = today.PublishedBy
 	s.Deleted = true
 	s.Created = today.Created
 	return s, nil
@@ -350,6 +349,7 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 		tx.remove(labelKey(s.Namespace, l).serial(id.Serial))
 	}
 	s.Deleted, s.Labels = true, nil
+	s.DeletedBy = tx.Actor
 	tx.put(snapshotKey(id.Serial), &s)
 	tx.remove(headKey(s.Head.Serial, id.Serial))
 	tx.remove(namespaceKey(s.Namespace, id.Serial))

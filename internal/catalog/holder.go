@@ -165,6 +165,7 @@ func (tx *Tx) fence(id ids.Holder, reason string) {
 	tx.RecallHolder(id)
 	if h := tx.holder(id.Number); !h.Fenced {
 		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.env.Now
+		h.FencedBy = tx.Actor
 		tx.put(in(tableHolder).holder(id.Number), &h)
 		tx.mark(in(tableDriving).holder(id.Number))
 		tx.remove(watchedKey(id.Number))

@@ -74,6 +74,7 @@ type Deletion struct {
 	At   int64 // Unix milliseconds; 0 until the store has confirmed it
 	Size int64
 	Why  string
+	By   string // of a snapshot: its DeletedBy
 }
 
 const (
@@ -117,7 +118,9 @@ func (v *View) Deletions(since int64, after Bookmark, limit int) (found []Deleti
 	}))
 	for _, t := range batches {
 		for _, serial := range t.snapshots {
-			found = append(found, Deletion{ID: ids.Snapshot{Shard: v.shard, Serial: serial}, At: t.at, Why: whySnapshot})
+			id := ids.Snapshot{Shard: v.shard, Serial: serial}
+			tombstone, _ := v.Snapshot(id)
+			found = append(found, Deletion{ID: id, At: t.at, Why: whySnapshot, By: tombstone.DeletedBy})
 		}
 		for _, serial := range t.layers {
 			l, _ := v.row(serial)

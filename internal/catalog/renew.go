@@ -15,14 +15,20 @@ func (tx *Tx) existingHold(id ids.Hold) (Hold, error) {
 	if err := tx.State.Serving(); err != nil {
 		return Hold{}, err
 	}
-	h := Hold{ID: id}
-	if id.Holder != linkHolder && tx.get(holdKey(id), &h) {
+	if h, live := tx.LiveHold(id); live {
 		return h, nil
 	}
 	if tx.State.Recovery.UnderWay() {
 		return Hold{}, errHoldInDoubt
 	}
 	return Hold{ID: id, Released: true}, nil
+}
+
+// LiveHold reads a holder's hold, and reports whether it is in force.
+func (v *View) LiveHold(id ids.Hold) (Hold, bool) {
+	h := Hold{ID: id}
+	found := id.Holder != linkHolder && v.get(holdKey(id), &h)
+	return h, found
 }
 
 // SealedHold reads a hold whose chain can be read. It never makes one.

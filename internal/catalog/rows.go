@@ -136,6 +136,8 @@ type Snapshot struct {
 
 	// ReplacedBy is the copy in favour of which it was deleted, if any.
 	ReplacedBy ids.Snapshot
+	// These are copies of Tx.Actor.
+	PublishedBy, DeletedBy string
 
 	token  ids.Token
 	ticket uint64 // the latest under which it may have been named; see name.go
@@ -147,7 +149,12 @@ func (s *Snapshot) fields(c *codec) {
 	isLate := late != 0
 	stamped := s.ticket != 0
 	replaced := s.ReplacedBy.Serial != 0
-	c.flags(&s.Deleted, &isLate, &stamped, &replaced)
+	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
+	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors)
+	if hasActors {
+		c.text(&s.PublishedBy)
+		c.text(&s.DeletedBy)
+	}
 	if isLate {
 		number(c, &late)
 	} else {
@@ -176,6 +183,7 @@ type Hold struct {
 	Layer    ids.Layer
 	Token    ids.Token
 	Released bool
+	Terms    string // as in Request
 
 	snapshot uint64 // that it was pinned by, if any
 }
@@ -185,6 +193,9 @@ func (h *Hold) fields(c *codec) {
 	older(c, h.ID.Serial, &h.Layer.Serial)
 	older(c, h.ID.Serial, &h.snapshot)
 	c.fixed(h.Token[:])
+	if c.optional(h.Terms != "") {
+		c.text(&h.Terms)
+	}
 }
 
 // A Holder is one life of one host.
@@ -194,6 +205,7 @@ type Holder struct {
 	Fenced       bool
 	FencedFor    string
 	FencedAt     int64
+	FencedBy     string // a copy of Tx.Actor
 
 	// From a row of its own.
 	Watched bool
@@ -207,6 +219,9 @@ func (h *Holder) fields(c *codec) {
 	c.flags(&h.Fenced)
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
+	if c.optional(h.FencedBy != "") {
+		c.text(&h.FencedBy)
+	}
 }
 
 // A pointer is a row that only names another.

@@ -14,6 +14,11 @@ type Request struct {
 	Digest [sha256.Size]byte // of everything else that was asked
 	Holder ids.Holder
 
+	// Authorisation happens outside the order, and these are its result. Denied, if set,
+	// is the answer unless the token already has one. Terms go into the hold, unread.
+	Denied error
+	Terms  string
+
 	ofLink bool // its token is from a node's clock, which proves nothing
 }
 
@@ -110,7 +115,10 @@ func (tx *Tx) once(req Request, decide func() (record, error)) (record, error) {
 		tx.State.pace.witness(req.Token.UnixMilli() - tx.env.Uptime)
 		tx.compareClocks(req.Token)
 	}
-	rec, err := decide()
+	err := req.Denied
+	if err == nil {
+		rec, err = decide()
+	}
 	if refusal, ok := errors.AsType[Refusal](err); ok {
 		rec = record{outcome: refused, refusal: refusal}
 	} else if err != nil {

@@ -32,6 +32,8 @@ type Env struct {
 type Tx struct {
 	View
 	State *State
+	// Actor says who asked for the decision. It is stored for the audit record, and no rule reads it.
+	Actor string
 
 	env    Env
 	writes Rows

@@ -161,6 +161,10 @@ func (c calls) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	return via((*Local).LookUpAge, (*peer).LookUpAge).byID(ctx, c, "id", req.Id, req)
 }
 
+func (c calls) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
+	return via((*Local).LookUpHold, (*peer).LookUpHold).byID(ctx, c, "cited_holds", req.Hold, req)
+}
+
 func (c calls) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
 	return via((*Local).StampSnapshot, (*peer).StampSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
 }

@@ -70,6 +70,7 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 		return nil, f.err
 	}
 	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
+		tx.Actor = actorOf(req.Caller)
 		if driving, err := tx.Fence(holder, reason); !driving {
 			return 0, err
 		}

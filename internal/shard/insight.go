@@ -115,5 +115,5 @@ func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest
 }
 
 func deletionReply(d catalog.Deletion) *api.Deletion {
-	return &api.Deletion{Id: d.ID.String(), UnixMs: d.At, Size: d.Size, Why: d.Why}
+	return &api.Deletion{Id: d.ID.String(), UnixMs: d.At, Size: d.Size, Why: d.Why, By: stored[api.Actor](d.By)}
 }

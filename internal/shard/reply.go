@@ -93,17 +93,18 @@ func transferReply(objects []store.Transfer) *api.Transfer {
 func holderReply(h catalog.Holder) *api.Holder {
 	return &api.Holder{
 		Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
-		Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt,
+		Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt, FencedBy: stored[api.Actor](h.FencedBy),
 		Watched: h.Watched, Suspect: h.Watch.SuspectSince != 0, SuspectSinceUnixMs: h.Watch.SuspectSince, NotFencedBecause: h.Watch.NotFenced,
 	}
 }
 
 func holdReply(h catalog.Hold, holder string) *api.Hold {
-	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Layer.String(), Token: h.Token.String(), Released: h.Released}
+	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Layer.String(), Token: h.Token.String(), Released: h.Released, Terms: stored[api.Terms](h.Terms)}
 }
 
 func snapshotReply(s catalog.Snapshot) *api.Snapshot {
 	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
+	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))
 	}

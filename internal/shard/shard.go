@@ -90,6 +90,8 @@ var reasons = map[catalog.Refusal]api.Reason{
 	catalog.UnknownName:     api.NotFound,
 	catalog.NameMoved:       api.NameMoved,
 	catalog.SnapshotNamed:   api.SnapshotNamed,
+	catalog.NotGranted:      api.NotGranted,
+	catalog.GrantLapsed:     api.GrantLapsed,
 }
 
 // Passing reports whether a call failed only because its shard is changing its leader

@@ -61,6 +61,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
 				return 0, err
 			}
+			tx.Actor = actorOf(req.Caller)
 			return tx.ReplaceSnapshot(id, replacement, cleared), nil
 		})
 		if err != nil {
