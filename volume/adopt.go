@@ -153,6 +153,12 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) {
 	if record.Name == "" || a.m.volumes[record.Name] != nil {
 		record.Name = fmt.Sprintf("damaged-%d", id)
 	}
+	if record.Next != nil {
+		// That checkpoint may even have been confirmed, if the disk was full.
+		why = fmt.Errorf("%w; it was publishing layer %s, so its last snapshot is the one with that head if there is one, and otherwise %q",
+			why, headOf(record.Next.Chain.Layers), record.Snapshot)
+		record.Snapshot = ""
+	}
 	a.m.log.Error("a volume cannot be used", "volume", record.Name, "snapshot", record.Snapshot, "error", why)
 	v := a.m.blankVolume(id, record)
 	v.broken = why

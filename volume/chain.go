@@ -128,6 +128,11 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 		_ = c.draft.Release(ctx) // this takes it out of the journal
 		c.draftLost = true
 	}
+	return c.pinAgain(ctx)
+}
+
+// pinAgain takes another hold on the chain, and notes a refusal for Status.
+func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	host, err := c.holds.journalled(ctx, c.record.Owner)
 	if err != nil {
 		return nil, err
@@ -139,7 +144,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	}
 	if err == nil {
 		c.unheld.Store(nil)
-		c.holds.log.Warn("a hold had ended while it was in use, and has been replaced", "layer", c.head())
+		c.holds.log.Warn("a hold had ended or was in doubt while it was in use, and has been replaced", "layer", c.head())
 	}
 	return hold, err
 }

@@ -158,7 +158,7 @@ func (d *disk) read(kind string, id uint64, record any) error {
 	return json.Unmarshal(text, record)
 }
 
-// write replaces a record in one step. It does not sync, because nothing that a
+// write replaces a record in one step. It does not sync, because no file that a
 // record describes is used after a reboot.
 func (d *disk) write(kind string, id uint64, record any) error {
 	if err := d.fault("write a record"); err != nil {
@@ -173,6 +173,18 @@ func (d *disk) write(kind string, id uint64, record any) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+// syncVolume makes a volume's record outlast a power cut. It also syncs the list of
+// volumes, or one that had the same name before could come back in its place.
+func (d *disk) syncVolume(id uint64) error {
+	dir := d.path(volumesDir, id)
+	for _, path := range []string{filepath.Join(dir, recordFile), dir, filepath.Dir(dir)} {
+		if err := dirs.Sync(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // remove ends a volume or an image. It works on a full disk.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -23,7 +24,7 @@ const recoveryRound = 2 * time.Second
 
 // holds makes a Manager's chains, and journals their holds so that none is leaked.
 type holds struct {
-	host  *client.Host
+	host  atomic.Pointer[client.Host]
 	cache *cache.Cache
 	tasks *tasks
 	log   *slog.Logger
@@ -37,11 +38,13 @@ type holds struct {
 }
 
 func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
-	return &holds{
-		host: host, cache: cache, tasks: tasks, log: log,
+	h := &holds{
+		cache: cache, tasks: tasks, log: log,
 		journalOpen: make(chan struct{}),
 		releasing:   map[chan struct{}]struct{}{},
 	}
+	h.host.Store(host)
+	return h
 }
 
 // recover opens the journal, gives the adopted chains their holds, and releases all
@@ -85,7 +88,7 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 	ctx, cancel := context.WithTimeout(ctx, recoveryRound)
 	defer cancel()
 	if h.journal == nil {
-		journal, err := h.host.Client().OpenJournal(ctx, path)
+		journal, err := h.host.Load().Client().OpenJournal(ctx, path)
 		if err != nil {
 			return nil, err
 		}
@@ -124,33 +127,57 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 	if err := await(ctx, h.journalOpen); err != nil {
 		return nil, fmt.Errorf("%w: the journal of holds is not open: %w", api.Unavailable, errors.Join(err, h.recoveryProblem()))
 	}
-	return h.host.Journalled(h.journal, owner), nil
+	return h.host.Load().Journalled(h.journal, owner), nil
 }
 
 // pin holds a snapshot's chain and opens it. It also returns the snapshot's ID.
 func (h *holds) pin(ctx context.Context, snapshot string) (*chain, string, error) {
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
-	owner := rand.Text()
-	host, err := h.journalled(ctx, owner)
+	c, err := h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.Pin(ctx, snapshot) })
 	if err != nil {
 		return nil, "", err
 	}
-	hold, err := host.Pin(ctx, snapshot)
+	return c, c.hold.Load().Snapshot(), nil
+}
+
+// pinSurvivors holds as many of the first of some layers as the catalog has, and opens them.
+func (h *holds) pinSurvivors(ctx context.Context, layers []*api.Layer) (*chain, error) {
+	for _, l := range slices.Backward(layers) {
+		// A refused pin would not say whether the layer or the holder is unknown.
+		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id})
+		if err != nil && !errors.Is(err, api.NotFound) {
+			return nil, err
+		}
+		if answer.GetLayer().GetState() == api.LayerState_LAYER_STATE_SEALED {
+			return h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.PinLayer(ctx, l.Id) })
+		}
+	}
+	return h.empty(), nil
+}
+
+// holdChain makes a pin under a new owner, and opens its chain.
+func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.Hold, error)) (*chain, error) {
+	owner := rand.Text()
+	host, err := h.journalled(ctx, owner)
 	if err != nil {
-		return nil, "", err
+		return nil, err
+	}
+	hold, err := pin(host)
+	if err != nil {
+		return nil, err
 	}
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Sizes: map[string]int64{}})
 	c.inherit(client.Kept{Hold: hold})
 	opened, err := c.open(ctx)
 	if err != nil {
 		c.Release()
-		return nil, "", err
+		return nil, err
 	}
 	for _, image := range opened.Layers().Images() {
 		c.record.Sizes[image.Name] = image.Size
 	}
-	return c, hold.Snapshot(), nil
+	return c, nil
 }
 
 // addLayer begins a chain that has one layer above some others, and files of these sizes.

@@ -37,7 +37,7 @@ var (
 	// ErrDamaged is the state of a volume whose local files cannot be trusted.
 	ErrDamaged = overlay.ErrDamaged
 	// ErrRebooted is the state of a volume that had unsaved writes when the machine stopped.
-	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot, which may be newer than the one that it shows")
+	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot")
 	// ErrFenced means that the host has been fenced, and so has lost its holds.
 	ErrFenced = errors.New("this host has been fenced, so its volumes can no longer be read or saved; stop its VMs")
 )
@@ -186,6 +186,13 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 	}
 	m.volumes[name] = v
 	return v, nil
+}
+
+// ChangeHost is for a host that has registered again after a restore of the catalog.
+// The volumes go on, and the holds that the restore has lost are replaced in the background.
+func (m *Manager) ChangeHost(host *client.Host) {
+	m.holds.host.Store(host)
+	m.checkHolds()
 }
 
 // Volume returns the volume of that name, or nil.

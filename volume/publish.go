@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/overlay"
 )
 
 // A checkpoint takes these steps, and the process may die between any two:
@@ -21,6 +22,9 @@ import (
 //  3. Publish it. The journal has the request before it is sent, so the next
 //     Manager would repeat it under its token, and learn the one outcome.
 //  4. Record it as the volume's base, and drop the generations that it includes.
+//
+// The record is synced before the caller hears of the snapshot, so that the volume
+// never names an earlier one after a reboot.
 //
 // All functions in this file are for the holder of Volume.publishing.
 
@@ -63,10 +67,18 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	} else if err == nil && !o.Last {
 		v.mergeInBackground()
 	}
-	if snapshot != nil {
-		return snapshot, nil // it is durable, even if step 4 has to wait for room on the disk
+	if snapshot == nil {
+		return nil, err
 	}
-	return nil, err
+	if v.next == nil {
+		return snapshot, nil
+	}
+	// Step 4 has to wait for room on the disk. Until then the record of step 2 says
+	// that there may be a later snapshot than the one that it names.
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return nil, fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
+	}
+	return snapshot, nil
 }
 
 // chargeTo makes a namespace pay for the layers that the volume adds from now on.
@@ -86,10 +98,25 @@ func (v *Volume) save(record volumeRecord) error {
 	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
 		return err
 	}
+	v.setRecord(record)
+	return nil
+}
+
+func (v *Volume) saveDurably(record volumeRecord) error {
+	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+		return err
+	}
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return err
+	}
+	v.setRecord(record)
+	return nil
+}
+
+func (v *Volume) setRecord(record volumeRecord) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.record = record
-	return nil
 }
 
 // finish takes steps 3 and 4. It leaves v.next set if they must be tried again.
@@ -124,7 +151,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	}
 	record.Base = *record.Next
 	record.Next = nil
-	if err := v.save(record); err != nil {
+	if err := v.saveDurably(record); err != nil {
 		return err
 	}
 	if !v.extendsBase(next.chain) {
@@ -203,6 +230,17 @@ func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*cha
 		return nil, err
 	}
 	defer view.Release()
+	if v.base.problem() == nil {
+		next, err := v.uploadOnHeldChain(ctx, view, last)
+		if !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
+			return next, err
+		}
+	}
+	return v.uploadOnSurvivors(ctx, view)
+}
+
+// uploadOnHeldChain puts the layer on the base, or on a merged copy of it.
+func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last bool) (*chain, error) {
 	urgency := layer.Background
 	if last {
 		urgency = layer.Leaving
@@ -218,4 +256,21 @@ func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*cha
 		}
 		urgency = layer.Forced
 	}
+}
+
+// uploadOnSurvivors is for a base whose last layers the catalog has lost, in a restore or
+// a forced start. The new layer lies on those that are left, and includes what the others
+// had. That comes from the cache, or from the store until the operator resumes deletion.
+func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*chain, error) {
+	v.dropMerge()
+	survivors, err := v.m.holds.pinSurvivors(ctx, v.base.record.Layers)
+	if err != nil {
+		return nil, err
+	}
+	defer survivors.Release()
+	if survivors.depth() < v.base.depth() {
+		v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
+			"volume", v.name, "lost", v.base.depth()-survivors.depth())
+	}
+	return v.uploadOn(ctx, parent{survivors, survivors.depth()}, view)
 }

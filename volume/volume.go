@@ -116,7 +116,8 @@ type Status struct {
 	// Origin is the ID or the name that Open was given. It is empty after Create.
 	Origin string
 	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
-	// It may have been deleted since. After a reboot it may be an earlier one. Head is the ID of its last layer.
+	// It may have been deleted since. It is empty if a volume that cannot be used does not
+	// know, and Err then says how to find it. Head is the ID of its last layer.
 	Snapshot, Head string
 	Depth          int
 	// DirtyBytes have been written, and are in no checkpoint yet.

@@ -41,6 +41,7 @@ func TestVolumes(t *testing.T) {
 		"WritesStayOutOfAnUnfinishedCheckpointsFiles": writesStayOutOfAnUnfinishedCheckpointsFiles,
 		"AWriteThatWaitsForTheStoreDelaysNoFreeze":    aWriteThatWaitsForTheStoreDelaysNoFreeze,
 		"ARebootLeavesNothingToServe":                 aRebootLeavesNothingToServe,
+		"ARebootShowsNoEarlierSnapshot":               aRebootShowsNoEarlierSnapshot,
 		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,

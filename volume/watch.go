@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/clock"
 )
 
 const (
 	// defaultCheckEvery is how often the catalog is asked whether the holds still stand.
 	defaultCheckEvery = 5 * time.Minute
-	// checkTimeout keeps a shard that is down from delaying the checks on the others for long.
+	// checkTimeout is how long a shard has to confirm a hold.
 	checkTimeout = 5 * time.Second
 )
 
@@ -20,33 +21,63 @@ const (
 // collector may have deleted the layers.
 func (m *Manager) watchHolds() {
 	for clock.Sleep(m.tasks.ctx, m.options.checkEvery) {
-		chains := map[*chain]bool{}
-		for _, image := range m.Images() {
-			chains[image.chain] = true
-		}
-		for _, v := range m.Volumes() {
-			v.mu.Lock()
-			chains[v.base] = true
-			v.mu.Unlock()
-		}
-		for c := range chains {
-			if c != nil && c.depth() > 0 {
-				c.checkHold(m.tasks.ctx)
-			}
+		m.checkHolds()
+	}
+}
+
+// checkHolds checks all chains side by side, so a shard that is down delays only its own.
+func (m *Manager) checkHolds() {
+	chains := map[*chain]bool{}
+	for _, image := range m.Images() {
+		chains[image.chain] = true
+	}
+	for _, v := range m.Volumes() {
+		v.mu.Lock()
+		chains[v.base] = true
+		v.mu.Unlock()
+	}
+	for c := range chains {
+		if c != nil && c.depth() > 0 {
+			m.tasks.start(func() { c.checkHold(m.tasks.ctx) })
 		}
 	}
 }
 
-// checkHold may be called on a chain that has been released meanwhile, for which reader pins nothing.
+// checkHold may be called on a chain that has been released meanwhile, and then pins nothing.
 func (c *chain) checkHold(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
 	hold, err := c.reader(ctx, nil)
 	if err != nil {
 		return
 	}
-	answer, _ := c.holds.host.Client().Raw().GetHold(ctx, &api.GetHoldRequest{Hold: hold.ID()})
-	if answer.GetHold().GetReleased() {
+	asking, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	answer, err := c.holds.host.Load().Client().Raw().GetHold(asking, &api.GetHoldRequest{Hold: hold.ID()})
+	switch {
+	case err != nil:
+		// A shard that has lost a hold does not say so until deletion is resumed, which is too late.
+		c.replaceDoubtful(ctx, hold)
+	case answer.Hold.GetReleased():
 		_, _ = c.reader(ctx, hold) // it notes a refusal for Status
+	default:
+		c.unheld.Store(nil)
 	}
+}
+
+// replaceDoubtful replaces a hold that its shard does not confirm. If the pin is refused
+// the chain keeps that hold, because nodes renew its URLs until deletion is resumed.
+func (c *chain) replaceDoubtful(ctx context.Context, doubtful *client.Hold) {
+	if err := c.holding.take(ctx); err != nil {
+		return
+	}
+	defer c.holding.give()
+	if c.users.Load() == 0 || c.hold.Load() != doubtful {
+		return
+	}
+	hold, err := c.pinAgain(ctx)
+	if err != nil {
+		return
+	}
+	c.hold.Store(hold)
+	c.draftLost = true
+	_ = doubtful.Release(ctx) // after an error the SDK goes on in the background
 }

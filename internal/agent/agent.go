@@ -149,6 +149,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	go a.followHolder(ctx)
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
 		Mount: a.Mount, Group: a.Group, Disk: a.State, Uncached: vmm.StateFile,
@@ -204,6 +205,18 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 		})
 		if !clock.Sleep(ctx, delay) {
 			return ctx.Err()
+		}
+	}
+}
+
+// followHolder gives the volumes the host's new holder after each restore of the catalog.
+func (a *agent) followHolder(ctx context.Context) {
+	for {
+		select {
+		case <-a.life.Renewed():
+			a.manager.ChangeHost(a.life.Host())
+		case <-ctx.Done():
+			return
 		}
 	}
 }

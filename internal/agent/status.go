@@ -89,9 +89,10 @@ func (a *agent) problems() []*api.Problem {
 	for _, v := range a.manager.Volumes() {
 		if err := v.Status().Err; err != nil {
 			problems = append(problems, &api.Problem{
-				Kind:   "agent_volume_failed",
-				What:   fmt.Sprintf("volume %s: %v", v.Name(), err),
-				Advice: "If a checkpoint failed, take another. If the volume cannot be used, close it and open its last snapshot.",
+				Kind: "agent_volume_failed",
+				What: fmt.Sprintf("volume %s: %v", v.Name(), err),
+				Advice: "If a checkpoint failed or a layer cannot be pinned again, take a checkpoint, and do so before deletion is resumed. " +
+					"If the problem stays, close the volume and open its last snapshot.",
 			})
 		}
 	}

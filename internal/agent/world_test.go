@@ -80,6 +80,7 @@ func startWorld(t *testing.T, nodes int, secure bool) *world {
 		c.CacheMiB = 32
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Hosts.SuspectAfter = 2 * time.Second
+		c.Testing.RecordEvery = time.Second // a restored catalog waits for three of these
 	}})
 	var err error
 	w.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: w.cluster.Admin()})

@@ -45,7 +45,7 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 // settle reports true once an earlier life is fenced, or is seen to be another machine's.
 func (l *Life) settle(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
-	sameMachine := old.Machine.provablySame(l.current.Machine)
+	sameMachine := old.Machine.provablySame(l.identity().Machine)
 	for timesHeard := 0; timesHeard < looksToProveAlive; {
 		interval := l.heartbeatInterval()
 		holder, err := l.find(ctx, old)
@@ -56,7 +56,7 @@ func (l *Life) settle(ctx context.Context, old identity) bool {
 		case holder.Watched && !holder.Suspect && time.Duration(holder.UnheardMs)*time.Millisecond < silentIntervals*interval:
 			timesHeard++
 		case sameMachine && holder.Watched:
-			err = l.o.Client.Fence(ctx, old.Holder, "the machine has rebooted, and is now holder "+l.current.Holder)
+			err = l.o.Client.Fence(ctx, old.Holder, "the machine has rebooted, and is now holder "+l.identity().Holder)
 			l.o.Log.Info("fencing this machine's earlier life", "holder", old.Holder, "error", err)
 		default:
 			l.reportUnsure(old)

@@ -16,7 +16,10 @@ import (
 func (l *Life) KeepAlive(ctx context.Context) {
 	for {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		err := l.heartbeat(call, l.current.Holder)
+		err := l.heartbeat(call, l.identity().Holder)
+		if errors.Is(err, api.NotFound) {
+			err = l.renew(call)
+		}
 		cancel()
 		if errors.Is(err, api.HolderFenced) || errors.Is(err, api.NotFound) {
 			l.end(err)
@@ -70,10 +73,10 @@ func (l *Life) end(cause error) {
 	l.ended = cause
 	l.mu.Unlock()
 	l.reportContact(nil)
-	l.o.Log.Error("this host has lost its holds; stop its VMs and close its volumes", "holder", l.current.Holder, "cause", cause)
+	l.o.Log.Error("this host has lost its holds; stop its VMs and close its volumes", "holder", l.identity().Holder, "cause", cause)
 	l.o.Health.Set("fenced", health.Problem{
 		Kind:   "agent_fenced",
-		What:   fmt.Sprintf("holder %s has lost its holds: %v", l.current.Holder, cause),
+		What:   fmt.Sprintf("holder %s has lost its holds: %v", l.identity().Holder, cause),
 		Advice: "Stop this host's VMs, copy out any file that you need, and close its volumes. The agent then registers as a new holder.",
 	})
 }

@@ -45,6 +45,9 @@ type identity struct {
 	Boot    string  `json:"boot"`
 	Holder  string  `json:"holder"`
 	Machine machine `json:"machine"`
+	// Repository and Name say where the life registered, and under which boot ID.
+	Repository string `json:"repository"`
+	Name       string `json:"name"`
 }
 
 type record struct {
@@ -56,9 +59,10 @@ type record struct {
 // A Life is the present one. It is safe for concurrent use.
 type Life struct {
 	o       Options
-	current identity
+	renewed chan struct{}
 
 	mu       sync.Mutex
+	current  identity
 	record   record
 	interval time.Duration // between heartbeats; 0 until the catalog has said
 	ended    error
@@ -71,20 +75,20 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	if boot == "" {
 		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
 	}
-	l := &Life{o: o}
+	l := &Life{o: o, renewed: make(chan struct{}, 1)}
 	l.load()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current
 		return l, nil
 	}
-	holder, err := l.awaitHolder(ctx, boot)
+	registered, err := l.awaitHolder(ctx, boot)
 	if err != nil {
 		return nil, err
 	}
 	if l.record.Current != nil {
 		l.record.Earlier = append(l.record.Earlier, *l.record.Current)
 	}
-	l.current = identity{Host: o.Host, Boot: boot, Holder: holder, Machine: thisMachine()}
+	l.current = registered
 	l.record.Current = &l.current
 	return l, l.save()
 }
@@ -110,25 +114,29 @@ func (l *Life) save() error {
 	return dirs.WriteFile(l.o.Path, text)
 }
 
-func (l *Life) awaitHolder(ctx context.Context, boot string) (string, error) {
+func (l *Life) awaitHolder(ctx context.Context, boot string) (identity, error) {
 	for {
-		holder, err := l.register(ctx, boot)
+		registered, err := l.register(ctx, boot)
 		l.reportContact(err)
 		if err == nil {
-			return holder, nil
+			return registered, nil
 		}
 		l.o.Log.Warn("cannot register this host yet", "error", err)
 		if !clock.Sleep(ctx, retryInterval) {
-			return "", ctx.Err()
+			return identity{}, ctx.Err()
 		}
 	}
 }
 
 // register returns a holder that has sent a heartbeat, so that its silence will mean
 // something. If this boot's holder has been fenced, it numbers a new one.
-func (l *Life) register(ctx context.Context, boot string) (string, error) {
+func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return identity{}, err
+	}
 	name := boot
 	for number := 2; ; number++ {
 		host, err := l.o.Client.Register(ctx, l.o.Host, name)
@@ -136,19 +144,62 @@ func (l *Life) register(ctx context.Context, boot string) (string, error) {
 			err = l.heartbeat(ctx, host.ID())
 		}
 		if err == nil {
-			return host.ID(), nil
+			return identity{Host: l.o.Host, Boot: boot, Holder: host.ID(), Machine: thisMachine(), Repository: topology.Repository, Name: name}, nil
 		}
 		if !errors.Is(err, api.HolderFenced) {
-			return "", err
+			return identity{}, err
 		}
 		name = fmt.Sprintf("%s.%d", boot, number)
 	}
 }
 
-// Host returns the life's holder.
-func (l *Life) Host() *client.Host { return l.o.Client.Host(l.current.Holder) }
+// renew registers the same life again, because a restore of the catalog voids every
+// holder's ID. The new ID has the holds that the backup has, and its fence if it has one.
+func (l *Life) renew(ctx context.Context) error {
+	old := l.identity()
+	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return err
+	}
+	// The volumes' data must not be saved in a repository that was named by mistake.
+	if topology.Repository != old.Repository {
+		return fmt.Errorf("%w: it belongs to repository %s, and the nodes are those of %s", api.NotFound, old.Repository, topology.Repository)
+	}
+	host, err := l.o.Client.Register(ctx, old.Host, old.Name)
+	if err != nil {
+		return err
+	}
+	if err := l.heartbeat(ctx, host.ID()); err != nil {
+		return err
+	}
+	l.o.Log.Warn("the catalog has been restored, so this host has registered again", "holder", host.ID(), "was", old.Holder)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.current.Holder = host.ID()
+	l.record.Current = &l.current
+	if err := l.save(); err != nil {
+		l.o.Log.Warn("cannot record the new holder, so the next server will register again", "error", err)
+	}
+	select {
+	case l.renewed <- struct{}{}:
+	default:
+	}
+	return nil
+}
 
-// Ended returns the catalog's refusal if the holder has been fenced, or is no longer known.
+// Renewed returns a channel that gets a value after Host has changed.
+func (l *Life) Renewed() <-chan struct{} { return l.renewed }
+
+func (l *Life) identity() identity {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current
+}
+
+// Host returns the life's holder.
+func (l *Life) Host() *client.Host { return l.o.Client.Host(l.identity().Holder) }
+
+// Ended returns the catalog's refusal if the holder has been fenced, or belongs to another repository.
 func (l *Life) Ended() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,0 +1,59 @@
+//go:build powercut
+
+package volume_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark/tidemark/volume"
+)
+
+func command(t *testing.T, name string, args ...string) {
+	t.Helper()
+	output, err := exec.Command(name, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", name, err, output)
+	}
+}
+
+func mountImage(t *testing.T, image string) string {
+	dir := t.TempDir()
+	command(t, "mount", "-o", "loop", image, dir)
+	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
+}
+
+// A copy of a loop device's file has what the kernel had written, and nothing that was
+// only in memory. The test needs root; `make power-cut` runs it.
+func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
+	r := startRepository(t, 1, 1)
+	image := filepath.Join(t.TempDir(), "disk")
+	command(t, "mkfs.ext4", "-q", image, "1G")
+	h := newHostIn(t, r, mountImage(t, image))
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	for range 5 {
+		write(t, v, "disk", noise(block), 0)
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		write(t, v, "disk", noise(block), 0) // a volume with no unsaved writes would be dropped
+		last, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{})
+		must(t, err)
+		cut := filepath.Join(t.TempDir(), "disk")
+		command(t, "cp", "--sparse=always", image, cut)
+
+		rebooted := &host{t: t, repository: r, dir: mountImage(t, cut)}
+		rebooted.options.BootID = "second"
+		rebooted.register()
+		rebooted.start()
+		found := rebooted.Volume("sandbox")
+		if found == nil {
+			t.Error("the volume is not listed")
+		} else if status := found.Status(); status.Snapshot != last.Id {
+			t.Errorf("the last checkpoint is %s, and the volume shows %q and says: %v", last.Id, status.Snapshot, status.Err)
+		}
+		rebooted.kill()
+	}
+}
