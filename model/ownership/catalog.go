@@ -77,6 +77,7 @@ func (m *stepper) hostSteps(i int) {
 		s, h := m.step("claims a block of serials", i, 0, false)
 		h.next = [2]keys{X, Z}[s.blocks]
 		s.blocks++
+		m.useBlock(h)
 	} else if k := h.next; k != 0 {
 		s, h := m.decide("adds the layer", i, k, false)
 		if s.used&k != 0 && m.check&uniqueIDs != 0 {
@@ -92,15 +93,26 @@ func (m *stepper) hostSteps(i int) {
 		if k == X {
 			h.next = Y
 		}
+		m.useBlock(h)
 		if k == Y || k == X && m.is(wholeBlockIsOurs) {
 			h.ranges |= X | Y
 		}
 	}
 }
 
+// useBlock notes in the catalog what is left of the block.
+func (m *model) useBlock(h *history) {
+	if m.search {
+		h.unissued = h.next
+		if h.next == X {
+			h.unissued |= Y
+		}
+	}
+}
+
 func (m *stepper) collectorSteps(i int) {
 	h := &m.from.h[i]
-	if !m.collects(h) {
+	if !m.collects(h) || h.wait.searching && !m.searchesWithout(condemnsWhileSearching) {
 		return
 	}
 	rows := h.open | h.live | h.condemned

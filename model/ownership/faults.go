@@ -135,8 +135,9 @@ func (m *stepper) faultSteps(i int) {
 		}
 		m.beginEpoch(s, h)
 	}
-	if m.powerCuts {
+	if m.powerCuts || m.oneCut && i == 0 && !m.from.cut {
 		s, _ := m.step("loses power, and starts again", i, 0, false)
+		s.cut = m.oneCut
 		m.stop(s, i)
 		m.coldStart(s, i)
 	}
@@ -170,6 +171,7 @@ func (m *stepper) copyDisks(from, to int) {
 	if m.is(blockOnDisk) {
 		s.h[to].next = h.next
 	}
+	s.traceable = h.unissued
 	if m.timed {
 		s.clock[h.shard] = armed
 	}
@@ -197,8 +199,11 @@ func (m *stepper) coldStart(s *state, i int) {
 	h.status = running
 	h.unchecked = true
 	// In the other shapes no time is assumed, so a wait could end at once.
-	if (m.timed || m.check&progress != 0) && !m.is(noWait) {
-		h.waitsSince = h.head
+	if (m.timed || m.search || m.check&progress != 0) && !m.is(noWait) {
+		m.beginWait(h)
+	}
+	if m.search && h.recovery != fencing && h.recovery != walking {
+		m.beginSearch(h)
 	}
 	m.beginEpoch(s, h)
 }
@@ -252,6 +257,8 @@ func (m *stepper) startSteps(i int) {
 		}
 		if way&(forced|restored) != 0 || way == blank && !m.is(blankGoesOn) {
 			h.recovery = fencing
+			h.wait.searching = false // a recovery does more
+			h.wait.unlisted = 0
 		}
 	}
 }

@@ -28,10 +28,14 @@ type shape struct {
 	lateWrites      int  // how many abandoned writes can be on their way at once
 	forgetOvertaken bool // forget those that only ABA could let in
 	false404        bool
-	shardDown       bool  // the original's shard A can stay down
-	restarts        bool  // the original can stop cleanly, and start again
-	copyStartsLast  bool  // the copy starts when the original has granted a pin and stopped
-	timed           bool  // a running original gets a write through during the copy's wait
+	shardDown       bool // the original's shard A can stay down
+	restarts        bool // the original can stop cleanly, and start again
+	copyStartsLast  bool // the copy starts when the original has granted a pin and stopped
+	timed           bool // a running original gets a write through during the copy's wait
+	restless        bool // the leader moves after every step of the wait
+	search          bool // a cold start is followed by the search for lost commits
+	searchWithout   searchRules
+	oneCut          bool  // the original's shard A loses power once
 	coarse          bool  // a read and its judgement are one step, and no reply is lost
 	unsealed        bool  // the layers begin open and held, and are sealed later
 	earlyTickets    bool  // a ticket for a denial can be given while the link still exists
@@ -94,7 +98,25 @@ const (
 	shardsDecideAlone       // the wait ignores the other shards
 	silenceIsAnAnswer       // the wait ignores a shard that does not answer
 	answersWithoutReading   // a shard answers "not foreign" without a recent read
+	timePerEpoch            // each epoch counts the wait from the beginning
+	confirmationPerEpoch    // a new epoch forgets that the record was found after the wait
+	answersPerEpoch         // a new epoch forgets which shards have answered
+	startKeepsTime          // a cold start or a takeover keeps the time that was waited before it
+	startKeepsConfirmation  // a cold start keeps the confirmation from before it
+	startKeepsAnswers       // a cold start keeps the answers from before it
 	takeoverFlag            // a takeover accepts any record, until a write succeeds
 	noRecordAcceptedForEver // the acceptance of a missing record outlives the write that follows
 	checkBeforeTakeover     // recovery checks the bucket before it has the record
+)
+
+// Each of these breaks one rule of the search for lost commits after a cold start.
+type searchRules uint8
+
+const (
+	noListing              searchRules = 1 << iota // the rest of the shard's block is not listed
+	anyLaterObject                                 // any object that the shard has not issued counts as a trace
+	noRepeatedPins                                 // the other shards do not repeat their links' pins
+	condemnsWhileSearching                         // only deletion waits for the search
+	brokenLinkIgnored                              // a link whose parent the shard has lost does not pause it
+	anyBrokenLink                                  // any link whose parent is not whole counts as a trace
 )

@@ -66,6 +66,18 @@ var (
 	liveRestarts = shape{layers: P, copied: ways(beside, 0), restarts: true, failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true, check: originalStays}
 	stopped      = shape{layers: P, copied: ways(beside, 0), restarts: true, copyStartsLast: true, failovers: true, timed: true, check: originalStays}
 
+	// The wait, while leaders keep moving, and on disks that have been through a wait before.
+	restless  = shape{twoShards: true, powerCuts: true, restless: true, coarse: true, check: progress}
+	liveAgain = shape{twoShards: true, copied: ways(beside, beside), oneCut: true, shardDown: true, timed: true, coarse: true, check: originalStays}
+
+	// The search for lost commits.
+	searchUploads      = shape{layers: P, newLayers: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: tracedKept}
+	searchBesideCopy   = shape{newLayers: true, copied: ways(beside, 0), oneCut: true, search: true, coarse: true}
+	searchLink         = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), search: true, failovers: true, coarse: true, check: linksToo | parentKept}
+	searchSeal         = shape{layers: P, unsealed: true, twoShards: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: parentKept}
+	searchBesideForced = shape{layers: P, twoShards: true, copied: ways(0, forced), oneCut: true, search: true, coarse: true}
+	searchHealthy      = shape{layers: P, twoShards: true, powerCuts: true, restless: true, search: true, coarse: true, check: progress}
+
 	// Findings, their acceptance, and a record that somebody deletes.
 	acceptStrays    = shape{newLayers: true, copied: ways(beside, 0), acceptance: true, coarse: true}
 	acceptMarks     = shape{layers: P | C, copied: ways(forced, 0), acceptance: true, false404: true, coarse: true}
@@ -79,6 +91,11 @@ var (
 	denial       = shape{layers: P, twoShards: true, copied: ways(0, oldDisks), earlyTickets: true, coarse: true}
 	denialPaused = shape{layers: P, twoShards: true, copied: ways(0, blank), earlyTickets: true, coarse: true, check: untilResume}
 )
+
+func (s shape) without(r searchRules) shape {
+	s.searchWithout = r
+	return s
+}
 
 func (s shape) only(c checks) shape {
 	s.check = c
@@ -132,6 +149,14 @@ var cases = []testCase{
 	{"holds/liveBuckets", liveBuckets.with(originalStays | originalSafe), 0, ""},
 	{"large/holds/liveRestarts", liveRestarts, 0, ""},
 	{"holds/stopped", stopped, 0, ""},
+	{"holds/restless", restless, 0, ""},
+	{"holds/liveAgain", liveAgain, 0, ""},
+	{"holds/searchUploads", searchUploads, 0, ""},
+	{"large/holds/searchBesideCopy", searchBesideCopy, 0, ""},
+	{"holds/searchLink", searchLink, 0, ""},
+	{"holds/searchSeal", searchSeal, 0, ""},
+	{"large/holds/searchBesideForced", searchBesideForced, 0, ""},
+	{"holds/searchHealthy", searchHealthy, 0, ""},
 	{"holds/acceptStrays", acceptStrays, 0, ""},
 	{"holds/acceptMarks", acceptMarks, 0, ""},
 	{"holds/acceptLink", acceptLink, 0, ""},
@@ -183,6 +208,18 @@ var cases = []testCase{
 	{"without/grantsWhileStopping", stopped, grantsWhileStopping, displaced},
 	{"without/silenceIsAnAnswer", liveShards.with(originalStays), silenceIsAnAnswer, displaced},
 	{"without/answersWithoutReading", liveShards.with(originalStays), answersWithoutReading, displaced},
+	{"without/timePerEpoch", restless, timePerEpoch, stuck},
+	{"without/confirmationPerEpoch", restless, confirmationPerEpoch, stuck},
+	{"without/answersPerEpoch", restless, answersPerEpoch, stuck},
+	{"without/startKeepsTime", liveRestarts, startKeepsTime, displaced},
+	{"without/startKeepsConfirmation", liveRestarts, startKeepsConfirmation, displaced},
+	{"without/startKeepsAnswers", liveAgain, startKeepsAnswers, displaced},
+	{"without/noListing", searchUploads.without(noListing), 0, lostTraced},
+	{"without/anyLaterObject", searchBesideCopy.without(anyLaterObject), 0, falseLoss},
+	{"without/noRepeatedPins", searchLink.without(noRepeatedPins), 0, lostBytes},
+	{"without/condemnsWhileSearching", searchLink.without(condemnsWhileSearching), 0, lostTraced},
+	{"without/brokenLinkIgnored", searchSeal.without(brokenLinkIgnored), 0, lostUnaccepted},
+	{"without/anyBrokenLink", searchBesideForced.without(anyBrokenLink), 0, falseLoss},
 	{"without/denyDyingLink", denial, denyDyingLink, lostBytes},
 	{"without/denyWhilePaused", denialPaused, denyWhilePaused, lostOrig},
 	{"without/acceptsUnshown", acceptStrays, acceptsUnshown, lostOwn},
@@ -198,6 +235,7 @@ var cases = []testCase{
 	// What the rules do not prevent.
 	{"residual/copyWins", clone.with(originalSafe), 0, lostOrig},
 	{"residual/oldDisksWin", rollback.with(originalSafe), 0, lostOrig},
+	{"residual/lostPinLeavesNoTrace", searchUploads.with(originalSafe), 0, lostOrig},
 	{"residual/loserGrants", clone.with(everyGrant), 0, badPin},
 	{"residual/linkOnLostCommit", linkBackA.with(linksToo), 0, lostBytes},
 	{"residual/shardsSplit", linkClone.with(linksToo), 0, lostBytes},

@@ -1,6 +1,6 @@
 package ownership
 
-// Five properties are checked in every shape:
+// Six properties are checked in every shape:
 //   - A history that contains a record of its shard has every byte of every
 //     chain that it holds. Above a link, the commit that granted the link's hold
 //     must also be in line with the parent shard's record. A DELETE that was
@@ -10,9 +10,10 @@ package ownership
 //   - What lies under a marked link stays until the operator accepts the loss.
 //   - A layer that only one history has issued stays while that history holds it.
 //   - The original's cluster never declares a record foreign while it contains them all.
+//   - The original's shard A, which loses nothing, never says that it has lost commits.
 //
 // A shape can ask for more.
-type checks uint16
+type checks uint32
 
 const (
 	progress       checks = 1 << iota // from every state, fair steps reclaim everything, and all shards grant
@@ -30,6 +31,8 @@ const (
 	noABA                             // a write that has been overtaken never lands
 	intactKept                        // no acceptance drops a chain that has all its bytes
 	afterFinalToo                     // an epoch that follows a final value is promised its record at once
+	tracedKept                        // until the resume, old disks keep the parent of a lost layer in the block that they were using
+	parentKept                        // until the resume, a link's parent stays, even if it has lost its seal
 	neverClean                        // fails if everything can be reclaimed; it counts writes
 )
 
@@ -41,6 +44,7 @@ const (
 	cameAgain
 	criedWolf
 	droppedIntact
+	criedLoss
 )
 
 const (
@@ -51,6 +55,8 @@ const (
 	intactLost     = "an intact chain was dropped"
 	lostBoth       = "both clusters lost bytes"
 	falseAlarm     = "a false alarm needs an operator"
+	falseLoss      = "a shard that lost nothing says that it has lost commits"
+	lostTraced     = "a lost commit had left a trace, and what it kept was deleted"
 	displaced      = "the original lost a record"
 	twoFounders    = "a founder that lost has granted"
 	reclaimed      = "everything was reclaimed"
@@ -93,7 +99,7 @@ func (m *model) granted(s *state, h *history, k keys) {
 func (m *model) violation(s *state) string {
 	if s.bad != 0 {
 		return []string{issuedTwice: twice, parentFirst: notLeaves, pinnedNothing: badPin,
-			wentBack: notForward, cameAgain: aba, criedWolf: falseAlarm, droppedIntact: intactLost}[s.bad]
+			wentBack: notForward, cameAgain: aba, criedWolf: falseAlarm, droppedIntact: intactLost, criedLoss: falseLoss}[s.bad]
 	}
 	var losers uint8
 	for i := range s.h {
@@ -134,7 +140,12 @@ func (m *model) violation(s *state) string {
 			return twoFounders
 		}
 	}
+	parentGone := s.objects&P == 0 && !s.resumed
 	switch {
+	case m.check&tracedKept != 0 && parentGone && s.h[0].held&s.h[0].live&s.traceable != 0:
+		return lostTraced
+	case m.check&parentKept != 0 && parentGone && s.h[2].held&D != 0:
+		return lostTraced
 	case m.check&oneWinner != 0 && losers == 3:
 		return lostBoth
 	case m.check&neverClean != 0 && m.clean(s) && (!m.twoShards || s.used&D != 0):

@@ -10,12 +10,10 @@ const (
 	armed = iota + 1
 	originalReads
 	originalWrote
-	copyReads
-	copyJudged
 )
 
 func (m *stepper) tick(s *state, h *history, from, to uint8) {
-	if s.clock[h.shard] == from && (h.cluster == 0) == (from < originalWrote) {
+	if s.clock[h.shard] == from && h.cluster == 0 {
 		s.clock[h.shard] = to
 	}
 }
@@ -37,6 +35,7 @@ func (m *stepper) beginEpoch(s *state, h *history) {
 		h.warm = true
 	}
 	h.stopping = false
+	m.forgetWait(h)
 	if !m.is(blockPerProcess | blockOnDisk) {
 		h.next = 0
 	}
@@ -55,7 +54,6 @@ func (m *stepper) abandon(s *state, h *history, r *round) {
 	*r = (round{})
 	if r == &h.round {
 		m.tick(s, h, originalReads, armed)
-		m.tick(s, h, copyReads, originalWrote)
 	}
 }
 
@@ -94,13 +92,13 @@ func (m *stepper) roundSteps(i int, deposed bool) {
 	}
 	switch {
 	case r.reads < m.records():
-		if m.is(noTimer) && h.condemned&^h.cleared == 0 && !h.unchecked {
+		if m.is(noTimer) && h.condemned&^h.cleared == 0 && !h.unchecked && h.waitsSince == 0 {
 			return
 		}
 		s, h, r := step("reads the record", r.reads, true)
 		if r.reads == 0 && !deposed {
 			m.tick(s, h, armed, originalReads)
-			m.tick(s, h, originalWrote, copyReads)
+			r.late = h.waitsSince != 0 && h.wait.time == m.waitLength() && !h.wait.confirmed
 		}
 		r.read[r.reads] = s.record[h.shard][m.store(h, r.reads)]
 		r.reads++
@@ -237,18 +235,22 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 		return
 	}
 	if !deposed {
-		m.tick(s, h, copyReads, copyJudged)
 		if !own {
 			m.declareForeign(s, h)
 		} else if !absent {
 			h.unchecked = false
 			h.owned = true
 			if !mustWait && m.is(markEndsWait) {
-				h.waitsSince = 0
+				m.endWait(h)
 			}
 		}
 	}
 	mayCreate := !h.owned || h.acceptsNoRecord || m.is(recreatesRecord)
+	if r.late && own && (mayCreate || !absent) && h.waitsSince != 0 {
+		h.wait.confirmed = true
+		m.moveIfRestless(s, h)
+	}
+	r.late = false
 	if !own || absent && !mayCreate || mustWait {
 		m.abandon(s, h, r)
 		if h.stopping && !absent { // a clean stop does not sit out the wait
@@ -292,7 +294,7 @@ func (m *stepper) wrote(s *state, h *history, r *round, bucket uint8) {
 		}
 		h.owned = true
 		h.unchecked = false
-		h.waitsSince = 0
+		m.endWait(h)
 		h.warm = m.restarts
 		m.tick(s, h, originalReads, originalWrote)
 		if m.is(takeoverFlag) {
@@ -309,39 +311,4 @@ func (m *stepper) wrote(s *state, h *history, r *round, bucket uint8) {
 	if h.stopping && r == &h.round {
 		m.stop(s, 0)
 	}
-}
-
-// waitSteps ends the wait that follows a cold start or a takeover.
-func (m *stepper) waitSteps(i int) {
-	s := m.from
-	h := &s.h[i]
-	if !m.hasLookedAgain(h) {
-		return
-	}
-	if m.twoShards && !m.is(shardsDecideAlone) && !m.peerIsNotForeign(h) {
-		return
-	}
-	_, h = m.step("has waited long enough", i, 0, true)
-	h.waitsSince = 0
-}
-
-// peerIsNotForeign reports whether the cluster's other shard has answered so.
-func (m *stepper) peerIsNotForeign(h *history) bool {
-	j := m.from.peer(h)
-	if j < 0 {
-		return m.is(silenceIsAnAnswer)
-	}
-	peer := &m.from.h[j]
-	return !peer.foreign && (m.hasLookedAgain(peer) || m.is(answersWithoutReading))
-}
-
-// hasLookedAgain reports whether a history has judged a read that began after the
-// 30 s. A timed shape assumes that a running original has written by then.
-func (m *stepper) hasLookedAgain(h *history) bool {
-	original := &m.from.h[2*h.shard]
-	if !m.timed || h == original || original.status != running || original.foreign {
-		return true
-	}
-	silent := m.is(noTimer) && original.condemned == 0
-	return silent || m.from.clock[h.shard] == copyJudged
 }

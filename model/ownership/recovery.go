@@ -11,7 +11,7 @@ func (m *stepper) recoverySteps(i int) {
 	if h.recovery == paused && m.mayResume(h) {
 		s, h := m.decide("is told by the operator to resume deletion", i, 0, false)
 		h.recovery = normal
-		s.resumed = m.check&untilResume != 0
+		s.resumed = m.check&(untilResume|tracedKept|parentKept) != 0
 	}
 	if h.recovery == walking || h.recovery == fencing && m.is(checkBeforeTakeover) {
 		m.walk(i, 0)
@@ -50,7 +50,7 @@ func (m *stepper) takeOver(i int) {
 	h.acceptsNoRecord = h.accepted[0] == 0
 	h.foreign = false
 	if m.timed && !m.is(noWait) {
-		h.waitsSince = h.head
+		m.beginWait(h)
 	}
 	if !m.is(checkBeforeTakeover) {
 		h.recovery = fencing

@@ -57,12 +57,22 @@ type point uint8
 
 // A round is one attempt to read, judge and write a shard's records.
 type round struct {
+	late    bool     // the first read began after the time of the wait was over
 	reads   uint8    // how many buckets have answered
 	read    [2]point // what they said
 	names   point    // what is being written; zero before the judgement
 	written uint8    // the buckets that have accepted it, as bits
 	covers  keys     // what was condemned at that point
 	ticket  bool     // a ticket for a denial had been given at that point
+}
+
+// A wait is how far a history has got since its last cold start or takeover.
+type wait struct {
+	time      uint8 // counted in steps; see waitLength
+	confirmed bool  // it has found its history in a record that it read after that time
+	answered  bool  // the other shard has said that it is confirmed
+	searching bool
+	unlisted  keys // what the search has yet to look for in the bucket
 }
 
 const (
@@ -104,6 +114,8 @@ type history struct {
 	foreign, owned        bool
 	unchecked             bool  // it has not found its history in the record since a cold start
 	waitsSince            point // its last commit before that start, while the wait lasts
+	wait                  wait
+	unissued              keys // the rest of the block that it is using; only where there is a search
 	recovery              uint8
 
 	// The memory of its processes.
@@ -152,6 +164,8 @@ type state struct {
 	writes, epochs  uint8
 	resumed         bool
 	copyLacksPin    bool
+	cut             bool  // the one power cut has happened
+	traceable       keys  // the rest of the block that the original was using when it was copied
 	conceded        keys  // unaccounted objects that the operator saw and gave up
 	erased          point // what the record of shard A said before somebody deleted it
 	erasures        uint8

@@ -1,0 +1,152 @@
+package ownership
+
+// This file is the wait after a cold start or a takeover, and the search for lost commits.
+// Each step is a commit, so a new leader goes on where the last one stopped.
+
+// waitLength is the time of the wait, in steps. One is enough unless leaders move in between.
+func (m *model) waitLength() uint8 {
+	if m.restless {
+		return 2
+	}
+	return 1
+}
+
+func (m *model) searchesWithout(r searchRules) bool { return m.searchWithout&r != 0 }
+
+// beginWait forgets all progress, which may be that of the history whose disks were copied.
+func (m *model) beginWait(h *history) {
+	h.waitsSince = h.head
+	if !m.is(startKeepsTime) {
+		h.wait.time = 0
+	}
+	if !m.is(startKeepsConfirmation) {
+		h.wait.confirmed = false
+	}
+	if !m.is(startKeepsAnswers) {
+		h.wait.answered = false
+	}
+}
+
+// endWait forgets what no longer matters, to save states.
+func (m *model) endWait(h *history) {
+	h.waitsSince = 0
+	h.wait.searching = false
+	h.wait.unlisted = 0
+	if !m.is(startKeepsTime | startKeepsConfirmation | startKeepsAnswers) {
+		h.wait = wait{}
+	}
+}
+
+// forgetWait loses what a variant keeps only in the leader's memory.
+func (m *model) forgetWait(h *history) {
+	if m.is(timePerEpoch) {
+		h.wait.time = 0
+	}
+	if m.is(confirmationPerEpoch) {
+		h.wait.confirmed = false
+	}
+	if m.is(answersPerEpoch) {
+		h.wait.answered = false
+	}
+}
+
+func (m *stepper) moveIfRestless(s *state, h *history) {
+	if m.restless {
+		m.label.text += ", and its leader moves"
+		m.beginEpoch(s, h)
+	}
+}
+
+func (m *stepper) waitSteps(i int) {
+	h := &m.from.h[i]
+	if h.wait.time < m.waitLength() && m.originalHadTime(h) {
+		s, h := m.step("counts the time that it has waited", i, 0, true)
+		h.wait.time++
+		m.moveIfRestless(s, h)
+	}
+	if h.wait.unlisted != 0 && m.serves(h) {
+		m.listBlock(i)
+	}
+	if !h.wait.confirmed || h.wait.unlisted != 0 {
+		return
+	}
+	if m.twoShards && !h.wait.answered && !m.is(shardsDecideAlone) {
+		m.askPeer(i)
+		return
+	}
+	_, h = m.step("has waited long enough", i, 0, true)
+	m.endWait(h)
+}
+
+// originalHadTime is what a timed shape assumes: a running original writes during the wait.
+func (m *stepper) originalHadTime(h *history) bool {
+	original := &m.from.h[2*h.shard]
+	if !m.timed || h == original || original.status != running || original.foreign {
+		return true
+	}
+	silent := m.is(noTimer) && original.condemned == 0
+	return silent || m.from.clock[h.shard] == originalWrote
+}
+
+func (m *model) serves(h *history) bool { return h.owned && !h.unchecked && !h.foreign }
+
+// askPeer takes the other shard's confirmation. In a search, shard B first repeats its link's pin.
+func (m *stepper) askPeer(i int) {
+	j := m.from.peer(&m.from.h[i])
+	if j < 0 {
+		if m.is(silenceIsAnAnswer) {
+			_, h := m.step("gets no answer from the other shard", i, 0, true)
+			h.wait.answered = true
+		}
+		return
+	}
+	peer := &m.from.h[j]
+	if peer.foreign || peer.waitsSince != 0 && !peer.wait.confirmed && !m.is(answersWithoutReading) {
+		return
+	}
+	s, h := m.step("hears that the other shard is confirmed", i, 0, true)
+	h.wait.answered = true
+	if h.wait.searching && h.shard == shardA && peer.live&L != 0 && !m.searchesWithout(noRepeatedPins) {
+		m.label.text += ", and has it repeat its link's pin"
+		m.judgeRepeatedPin(s, h, &s.h[j])
+	}
+	m.moveIfRestless(s, h)
+}
+
+// judgeRepeatedPin tells the shard's own loss from one of the link's shard. A link is live
+// only once its parent is sealed, so a parent that is open or was never issued proves a loss here.
+func (m *stepper) judgeRepeatedPin(s *state, a, b *history) {
+	m.repeatPin(s, a, b)
+	lostParent := a.open&P != 0 || a.ranges&P == 0
+	if b.missing&L != 0 && (lostParent || m.searchesWithout(anyBrokenLink)) && !m.searchesWithout(brokenLinkIgnored) {
+		m.noteLostCommits(s, a)
+	}
+}
+
+func (m *stepper) beginSearch(h *history) {
+	h.wait.searching = true
+	if h.wait.unlisted == 0 && !m.searchesWithout(noListing) {
+		h.wait.unlisted = h.unissued
+	}
+	if m.searchesWithout(anyLaterObject) {
+		h.wait.unlisted = (X | Y | Z) &^ h.ranges
+	}
+	h.unissued = 0 // it claims another block
+}
+
+func (m *stepper) listBlock(i int) {
+	s, h := m.step("lists the rest of its block", i, 0, true)
+	if s.objects&h.wait.unlisted != 0 {
+		m.noteLostCommits(s, h)
+	}
+	h.wait.unlisted = 0
+}
+
+func (m *stepper) noteLostCommits(s *state, h *history) {
+	if h.recovery == normal {
+		h.recovery = paused
+	}
+	if h == &s.h[0] {
+		s.bad = criedLoss
+	}
+}
