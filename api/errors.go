@@ -24,6 +24,7 @@ const (
 	LayerCondemned   Reason = "layer_condemned"
 	LayerNotSealed   Reason = "layer_not_sealed"
 	ChainTooDeep     Reason = "chain_too_deep"
+	WrongKey         Reason = "wrong_key"
 	HolderFenced     Reason = "holder_fenced"
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
@@ -47,6 +48,7 @@ var codes = map[Reason]connect.Code{
 	LayerCondemned:   connect.CodeFailedPrecondition,
 	LayerNotSealed:   connect.CodeFailedPrecondition,
 	ChainTooDeep:     connect.CodeFailedPrecondition,
+	WrongKey:         connect.CodeFailedPrecondition,
 	HolderFenced:     connect.CodeFailedPrecondition,
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,

@@ -15,6 +15,7 @@
 //   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers
+//   wrong_key           FailedPrecondition   an encrypted layer's key is missing or does not fit
 //   holder_fenced       FailedPrecondition
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it

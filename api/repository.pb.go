@@ -15,6 +15,7 @@
 //   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers
+//   wrong_key           FailedPrecondition   an encrypted layer's key is missing or does not fit
 //   holder_fenced       FailedPrecondition
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
@@ -107,10 +108,12 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 
 // What a layer is, fixed before its bytes are uploaded.
 type LayerSpec struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Kind   string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`     // "memory", "disk", or another name of the caller's
-	Size   int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored bytes
-	Sha256 string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored bytes, in hex; with parts, of their SHA-256s end to end
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
+	// and a check of its key; see docs/encryption.md.
+	Kind   string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored bytes
+	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored bytes, in hex; with parts, of their SHA-256s end to end
 	// Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
 	// power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
 	// at most 32 parts, or 512 of 4 GiB.
@@ -1346,8 +1349,11 @@ type PinRequest struct {
 	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Up to three live holds of the caller's, which together have the layers that the request names.
 	// A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot.
-	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
-	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
+	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	// The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
+	// as its head. It is not part of the request's identity.
+	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1469,13 @@ func (x *PinRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *PinRequest) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
+	}
+	return nil
+}
+
 type isPinRequest_Target interface {
 	isPinRequest_Target()
 }
@@ -1486,6 +1499,7 @@ type PinResponse struct {
 	Renewal       *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
 	PackedUrls    *PackedURLs            `protobuf:"bytes,14,opt,name=packed_urls,json=packedUrls,proto3" json:"packed_urls,omitempty"`
 	PackedChain   *PackedChain           `protobuf:"bytes,15,opt,name=packed_chain,json=packedChain,proto3" json:"packed_chain,omitempty"`
+	EncryptionKey []byte                 `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // of the last layer, if that is encrypted; it opens the whole chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1565,13 @@ func (x *PinResponse) GetPackedUrls() *PackedURLs {
 func (x *PinResponse) GetPackedChain() *PackedChain {
 	if x != nil {
 		return x.PackedChain
+	}
+	return nil
+}
+
+func (x *PinResponse) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
 	}
 	return nil
 }
@@ -1748,7 +1769,8 @@ type GetHoldResponse struct {
 	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the answer rests on the proof, so the hold may have ended since
 	// How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
 	// two layers do not count. It is a hint for merging, and may be too high or out of date.
-	SharedLayers  int32 `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
+	SharedLayers  int32  `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
+	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // as in PinResponse; never if it is unconfirmed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,6 +1838,13 @@ func (x *GetHoldResponse) GetSharedLayers() int32 {
 		return x.SharedLayers
 	}
 	return 0
+}
+
+func (x *GetHoldResponse) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
+	}
+	return nil
 }
 
 // A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it.
@@ -2122,11 +2151,14 @@ type AddLayersRequest struct {
 	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
-	Hold          string   `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
-	Namespace     string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`                     // which pays for the layers until they are deleted; empty means "default"
-	Grant         string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
-	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
-	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
+	Hold       string   `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`                     // which pays for the layers until they are deleted; empty means "default"
+	Grant      string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
+	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
+	// The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
+	// keeps it. It is not part of the request's identity.
+	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2259,13 @@ func (x *AddLayersRequest) GetCitedHolds() []string {
 func (x *AddLayersRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *AddLayersRequest) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
 	}
 	return nil
 }
@@ -2486,7 +2525,8 @@ type PublishRequest struct {
 	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
-	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
+	EncryptionKey []byte   `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // of `head`, as in PinRequest; the snapshot keeps it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2587,6 +2627,13 @@ func (x *PublishRequest) GetCitedHolds() []string {
 func (x *PublishRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetEncryptionKey() []byte {
+	if x != nil {
+		return x.EncryptionKey
 	}
 	return nil
 }
@@ -3649,7 +3696,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
-	"\x11FenceHostResponse\"\xad\x02\n" +
+	"\x11FenceHostResponse\"\xd4\x02\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -3662,15 +3709,17 @@ const file_repository_proto_rawDesc = "" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06callerB\b\n" +
-	"\x06target\"\x85\x02\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKeyB\b\n" +
+	"\x06target\"\xac\x02\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x128\n" +
 	"\vpacked_urls\x18\x0e \x01(\v2\x17.tidemark.v1.PackedURLsR\n" +
 	"packedUrls\x12;\n" +
-	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\":\n" +
+	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\x12%\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\":\n" +
 	"\aRenewal\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"z\n" +
@@ -3685,13 +3734,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
-	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\xd9\x01\n" +
+	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\x80\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
 	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12#\n" +
-	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\"\xe3\x01\n" +
+	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\x12%\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"\xe3\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -3715,7 +3765,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb8\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdf\x02\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -3727,7 +3777,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"f\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
 	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"D\n" +
@@ -3741,7 +3792,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x84\x03\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xab\x03\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -3753,7 +3804,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x1a9\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +

@@ -23,19 +23,22 @@ import (
 type Source struct {
 	Spec *api.LayerSpec
 	Data io.ReaderAt
+	// Key is the key with which Data is encrypted, if it is, and Spec.Kind must then end
+	// with its check. The key of a chain's last layer has to open the others.
+	Key []byte
 }
 
 // Bytes makes a Source of bytes in memory.
 func Bytes(kind string, data []byte) Source {
 	sum := sha256.Sum256(data)
-	return Source{&api.LayerSpec{Kind: kind, Size: int64(len(data)), Sha256: hex.EncodeToString(sum[:])}, bytes.NewReader(data)}
+	return Source{Spec: &api.LayerSpec{Kind: kind, Size: int64(len(data)), Sha256: hex.EncodeToString(sum[:])}, Data: bytes.NewReader(data)}
 }
 
 // Scan makes a Source of a file, which it reads once for its size and checksum.
 func Scan(kind string, data io.ReaderAt) (Source, error) {
 	sum := sha256.New()
 	size, err := io.Copy(sum, io.NewSectionReader(data, 0, 1<<62))
-	return Source{&api.LayerSpec{Kind: kind, Size: size, Sha256: hex.EncodeToString(sum.Sum(nil))}, data}, err
+	return Source{Spec: &api.LayerSpec{Kind: kind, Size: size, Sha256: hex.EncodeToString(sum.Sum(nil))}, Data: data}, err
 }
 
 // A Draft is a stack of new layers under a hold. Releasing it before it is
@@ -178,7 +181,7 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 	req := d.publish
 	if req == nil || !o.describes(req) {
 		req = &api.PublishRequest{
-			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(),
+			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 		}
 		d.publish = req

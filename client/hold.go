@@ -19,6 +19,7 @@ type held struct {
 	note     *note
 	hold     *api.Hold
 	layers   []*api.Layer
+	key      []byte
 	released atomic.Bool
 
 	signing sync.Mutex
@@ -38,6 +39,10 @@ func (h *held) ID() string { return h.hold.Id }
 
 // Head returns the ID of the last layer, which is the one that is held.
 func (h *held) Head() string { return h.hold.Layer }
+
+// EncryptionKey returns the key that opens the chain, or nil if the chain is in the
+// clear. The caller must not change it.
+func (h *held) EncryptionKey() []byte { return h.key }
 
 // Release ends the hold. If ctx ends first, it returns an error and the Client
 // carries on in the background, so there is no need to call it again.
@@ -69,7 +74,7 @@ type Hold struct {
 
 // newHold makes a Hold of a pin's reply, which has all that reading needs.
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
-	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain()}, req: req}
+	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	h.scheduleRenewal()
 	return h
@@ -85,7 +90,7 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	if resp.Hold.GetReleased() {
 		return nil, fmt.Errorf("%s: %w", id, ErrReleased)
 	}
-	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal}), nil
+	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal, EncryptionKey: resp.EncryptionKey}), nil
 }
 
 // PinAgain is for a hold that a read has found gone. It repeats the pin under its

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -35,9 +37,16 @@ func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
 	})
 }
 
-// PinLayer is Pin for a sealed layer and its ancestors.
+// PinLayer is Pin for a sealed layer and its ancestors. If the layer is encrypted, it
+// must be the head of a snapshot or of a hold, or else the pin fails with api.WrongKey.
 func (h *Host) PinLayer(ctx context.Context, layer string) (*Hold, error) {
-	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Layer{Layer: layer}})
+	return h.PinLayerWithKey(ctx, layer, nil)
+}
+
+// PinLayerWithKey is PinLayer for a caller that has the layer's encryption key, and so
+// needs no other reference on it. The key is nil for a layer in the clear.
+func (h *Host) PinLayerWithKey(ctx context.Context, layer string, key []byte) (*Hold, error) {
+	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Layer{Layer: layer}, EncryptionKey: key})
 }
 
 func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
@@ -49,6 +58,12 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
 	if err != nil {
 		return nil, err
+	}
+	if req.GetLayer() != "" && len(req.EncryptionKey) < len(resp.EncryptionKey) {
+		// If the catalog loses the hold, the pin is repeated, and the reference that gave the key may be gone.
+		req = proto.CloneOf(req)
+		req.EncryptionKey = resp.EncryptionKey
+		_ = n.sending(req) // the journal has the request without the key, which is enough to release the hold
 	}
 	return h.c.newHold(n, req, resp), nil
 }
@@ -65,6 +80,7 @@ func (h *Host) AddLayersIn(ctx context.Context, namespace, parent string, source
 	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true, Namespace: namespace}
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
+		req.EncryptionKey = s.Key
 	}
 	n := h.note(req.Token)
 	resp, err := grant(ctx, h.c, n, h.c.rpc.AddLayers, req)
@@ -72,7 +88,7 @@ func (h *Host) AddLayersIn(ctx context.Context, namespace, parent string, source
 		return nil, err
 	}
 	return &Draft{
-		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, urls: urls{layers: resp.Layers}},
+		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, key: req.EncryptionKey, urls: urls{layers: resp.Layers}},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
 	}, nil
 }

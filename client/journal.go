@@ -310,7 +310,7 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 	}
 	resp, err := c.rpc.AddLayers(ctx, req)
 	kept.Draft = &Draft{
-		held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetLayers()},
+		held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetLayers(), key: req.EncryptionKey},
 		req:  req, uploaded: slices.Repeat([]bool{true}, len(req.Layers)),
 	}
 	if n.entry.Publish != nil {

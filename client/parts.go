@@ -69,7 +69,7 @@ func SplitAbove(ctx context.Context, kind string, data io.ReaderAt, size, partSi
 		}
 	}
 	spec.Sha256 = hex.EncodeToString(whole[:])
-	return Source{spec, data}, nil
+	return Source{Spec: spec, Data: data}, nil
 }
 
 // An extent is the part of a layer's bytes that one object holds.

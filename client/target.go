@@ -25,5 +25,5 @@ func (h *Host) PinAny(ctx context.Context, target string) (*Hold, error) {
 	if found.Hold.Released {
 		return nil, fmt.Errorf("hold %s: %w", target, ErrReleased)
 	}
-	return h.PinLayer(ctx, found.Hold.Layer)
+	return h.PinLayerWithKey(ctx, found.Hold.Layer, found.EncryptionKey)
 }

@@ -47,6 +47,7 @@ func (c counted) ReadAt(p []byte, offset int64) (int, error) {
 // A job is a push or a squash, with the files that it has opened so far.
 type job struct {
 	host     *client.Host
+	encrypt  bool
 	partSize int64
 	tempDir  string
 	progress Progress
@@ -78,7 +79,7 @@ func (j *job) scratch() (*os.File, error) {
 // builder returns a Builder that reports to a new step of so many bytes.
 func (j *job) builder(step string, total int64) layer.Builder {
 	scratch := func() (layer.Scratch, error) { return j.scratch() }
-	return layer.Builder{NewScratch: scratch, Progress: j.progress.begin(step, total)}
+	return layer.Builder{NewScratch: scratch, Encrypt: j.encrypt, Progress: j.progress.begin(step, total)}
 }
 
 // build makes a layer on a parent, which may be nil.
@@ -103,6 +104,7 @@ func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.So
 		if err != nil {
 			return nil, err
 		}
+		source.Key = object.Key.Bytes()
 		sources = append(sources, source)
 		total += object.Size
 	}
@@ -113,8 +115,27 @@ func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.So
 	return sources, nil
 }
 
-// publish uploads layers, and makes a snapshot of them if ready agrees.
-func (j *job) publish(ctx context.Context, parent string, objects []*layer.Object, o client.PublishOptions, ready func() error) (_ *api.Snapshot, err error) {
+// checkKeys fails unless the last object's key opens the others, and the layers below them.
+func checkKeys(below []*api.Layer, objects []*layer.Object) error {
+	kinds := layer.Kinds(below)
+	for _, object := range objects {
+		if err := object.CheckAncestors(kinds); err != nil {
+			return err
+		}
+		kinds = append(kinds, object.Kind)
+	}
+	return nil
+}
+
+// publish uploads objects on top of some layers, and makes a snapshot of them if ready agrees.
+func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.Object, o client.PublishOptions, ready func() error) (_ *api.Snapshot, err error) {
+	if err := checkKeys(below, objects); err != nil {
+		return nil, err
+	}
+	var parent string
+	if len(below) > 0 {
+		parent = below[len(below)-1].Id
+	}
 	sources, err := j.sources(ctx, objects)
 	if err := cmp.Or(ready(), err); err != nil {
 		return nil, err
@@ -140,7 +161,7 @@ func (j *job) publish(ctx context.Context, parent string, objects []*layer.Objec
 	}
 	if j.onHold != nil {
 		// The draft still protects the chain, even if the snapshot is already deleted.
-		hold, err := j.host.PinLayer(ctx, draft.Head())
+		hold, err := j.host.PinLayerWithKey(ctx, draft.Head(), draft.EncryptionKey())
 		if err != nil {
 			return snapshot, fmt.Errorf("holding the new chain: %w", err)
 		}

@@ -42,6 +42,8 @@ type PushOptions struct {
 	Labels    map[string]string
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
+	// NoEncryption stores the new layer in the clear, unless the parent is encrypted.
+	NoEncryption bool
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
 	// PartSize is the most that a layer in one object has, and the least that
@@ -66,7 +68,7 @@ type PushOptions struct {
 // A snapshot comes with an error only if a hold could not be taken for OnHold,
 // or not be released yet.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
-	j := &job{host: host, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
+	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
 	inputs, unchanged, err := j.openAll(o.Files)
 	if err != nil {
@@ -78,7 +80,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 		if err != nil {
 			return nil, err
 		}
-		return j.publish(ctx, "", []*layer.Object{object}, publish, unchanged)
+		return j.publish(ctx, nil, []*layer.Object{object}, publish, unchanged)
 	}
 	hold, err := host.PinAny(ctx, o.Parent)
 	if err != nil {
@@ -89,14 +91,10 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	var parent string
-	if kept > 0 {
-		parent = hold.Chain()[kept-1].Id
-	}
-	if parent != hold.Head() {
+	if kept < len(hold.Chain()) {
 		publish.Follows = hold.Head()
 	}
-	return j.publish(ctx, parent, objects, publish, unchanged)
+	return j.publish(ctx, hold.Chain()[:kept], objects, publish, unchanged)
 }
 
 func (o PushOptions) indexBudget() int64 { return cmp.Or(o.IndexBudget, layer.DefaultIndexBudget) }
@@ -156,7 +154,8 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 			return 0, nil, err
 		}
 		if chain.IndexCost(kept)+merged.IndexCost <= room {
-			return kept, []*layer.Object{merged, top}, nil
+			err := top.MoveOnto(merged)
+			return kept, []*layer.Object{merged, top}, err
 		}
 	}
 	return 0, nil, errUnreadable

@@ -29,14 +29,12 @@ type RestoreOptions struct {
 	// IndexBudget bounds the memory for the chain's indexes. The default is
 	// layer.DefaultIndexBudget.
 	IndexBudget int64
-	// Key is that of the chain's head, if it is encrypted.
-	Key *layer.Key
 }
 
 // Restore writes the files of a held chain into dir, sparse, and returns them.
 // No file gets its name until all are verified and on disk.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
-	chain, err := layer.OpenWith(ctx, hold, layer.OpenOptions{Key: o.Key, IndexBudget: o.IndexBudget})
+	chain, err := layer.OpenWith(ctx, hold, layer.OpenOptions{IndexBudget: o.IndexBudget})
 	if err != nil {
 		return nil, err
 	}

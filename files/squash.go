@@ -15,6 +15,8 @@ type SquashOptions struct {
 	// Onto is a layer of the chain. It and those below it stay shared, and
 	// only the rest are merged. The default is to merge all.
 	Onto string
+	// NoEncryption stores the merged layer in the clear, unless the snapshot is encrypted.
+	NoEncryption bool
 	// TempDir gets the merged layer until it is uploaded. The default is os.TempDir.
 	TempDir  string
 	Progress Progress
@@ -38,7 +40,7 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	if err != nil {
 		return nil, err
 	}
-	j := &job{host: host, tempDir: o.TempDir, progress: o.Progress}
+	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress}
 	defer j.close()
 	merged, err := j.merge(ctx, chain, kept)
 	if err != nil {
@@ -48,5 +50,5 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 		return nil, fmt.Errorf("%w after the squash; merge more of its layers", layer.ErrIndexTooLarge)
 	}
 	publish := client.PublishOptions{Namespace: old.Namespace, Labels: old.Labels, CopyOf: old.Id}
-	return j.publish(ctx, o.Onto, []*layer.Object{merged}, publish, func() error { return nil })
+	return j.publish(ctx, hold.Chain()[:kept], []*layer.Object{merged}, publish, func() error { return nil })
 }

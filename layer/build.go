@@ -1,7 +1,6 @@
 package layer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -259,14 +258,12 @@ func (job *buildJob) finish() (*Object, error) {
 		}
 	}
 	slices.SortFunc(job.index.versions, func(a, b *version) int { return strings.Compare(a.name, b.name) })
-	tail := job.index.encodeTail()
-	if len(tail) > maxTail {
-		return nil, fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
-	}
 	o := job.object
+	o.index = job.index
 	o.add(job.blocks.pages...)
-	o.add(segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})
-	o.Kind = job.index.kind()
-	o.IndexCost = job.index.cost()
+	err := o.addTail()
+	if err != nil {
+		return nil, err
+	}
 	return o, nil
 }

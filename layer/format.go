@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
@@ -74,6 +75,7 @@ func SumOf(data []byte) Sum {
 // vouches for the tail, which vouches for everything else.
 type descriptor struct {
 	encrypted bool
+	keyCheck  ids.KeyCheck // if it is encrypted
 	tailSum   Sum
 	tailSize  int64
 	blocks    int64
@@ -83,20 +85,25 @@ func (d *descriptor) kind() string {
 	raw := binary.BigEndian.AppendUint32(d.tailSum[:], uint32(d.tailSize))
 	raw = binary.BigEndian.AppendUint32(raw, uint32(d.blocks))
 	if d.encrypted {
-		return encryptedKind + base64.RawURLEncoding.EncodeToString(raw)
+		return encryptedKind + base64.RawURLEncoding.EncodeToString(raw) + string(d.keyCheck)
 	}
 	return clearKind + base64.RawURLEncoding.EncodeToString(raw)
 }
 
 func parseKind(kind string) (descriptor, error) {
-	prefix, text, _ := strings.Cut(kind, ":")
-	prefix += ":"
+	keyCheck := ids.CheckInKind(kind)
+	prefix := clearKind
+	if keyCheck != "" {
+		prefix = encryptedKind
+	}
+	text, known := strings.CutPrefix(strings.TrimSuffix(kind, string(keyCheck)), prefix)
 	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if prefix != clearKind && prefix != encryptedKind || err != nil || len(raw) != sumSize+8 {
+	if !known || err != nil || len(raw) != sumSize+8 {
 		return descriptor{}, fmt.Errorf("%w: its kind is %q", ErrForeign, kind)
 	}
 	return descriptor{
 		encrypted: prefix == encryptedKind,
+		keyCheck:  keyCheck,
 		tailSum:   Sum(raw),
 		tailSize:  int64(binary.BigEndian.Uint32(raw[sumSize:])),
 		blocks:    int64(binary.BigEndian.Uint32(raw[sumSize+4:])),

@@ -102,6 +102,9 @@ func (x *index) finishTail(plain []byte) []byte {
 	tail = append(tail, magic...)
 	x.tailSum = SumOf(tail)
 	x.tailSize = int64(len(tail))
+	if x.encrypted {
+		x.keyCheck = x.key.check()
+	}
 	return tail
 }
 

@@ -4,14 +4,89 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Key encrypts one build of one layer with AES-256-GCM. The layer's index has
 // the keys of its ancestors, so the key of a chain's head opens the whole chain.
-type Key [32]byte
+type Key [ids.EncryptionKeySize]byte
 
 // String keeps a key out of logs.
 func (Key) String() string { return "(a layer's key)" }
+
+// Bytes returns the key as the API takes it. A nil Key gives nil.
+func (k *Key) Bytes() []byte {
+	if k == nil {
+		return nil
+	}
+	return k[:]
+}
+
+func (k *Key) check() ids.KeyCheck { return ids.CheckOfKey(k[:]) }
+
+// A KeyedSource knows the key of its chain. A *client.Hold is one.
+type KeyedSource interface {
+	Source
+	// EncryptionKey returns the key of the last layer, or nil if that is in the clear.
+	EncryptionKey() []byte
+}
+
+// KeyOf returns the key that a source has, or nil.
+func KeyOf(source Source) *Key {
+	keyed, ok := source.(KeyedSource)
+	if !ok || len(keyed.EncryptionKey()) != len(Key{}) {
+		return nil
+	}
+	key := Key(keyed.EncryptionKey())
+	return &key
+}
+
+// MoveOnto makes an object that was built on a chain fit on a merged copy of that
+// chain instead, by giving its index the keys of its new ancestors. Nothing of the
+// object may have been read yet.
+func (o *Object) MoveOnto(merged *Object) error {
+	if o.Key == nil {
+		return nil
+	}
+	if merged.Key == nil {
+		return fmt.Errorf("%w: the merged layer is not encrypted like its child", ErrKey)
+	}
+	o.index.ancestors = append(slices.Clone(merged.index.ancestors), *merged.Key)
+	last := len(o.segments) - 1
+	o.Size = o.segments[last].offset
+	o.segments = o.segments[:last]
+	return o.addTail()
+}
+
+// CheckAncestors fails unless the object's key opens it together with layers of
+// these kinds, root first. The catalog can check only the key of a chain's last
+// layer, so call this before storing an object.
+func (o *Object) CheckAncestors(kinds []string) error {
+	ancestors := o.index.ancestors
+	if o.Key != nil && len(ancestors) != len(kinds) {
+		return fmt.Errorf("%w: a new layer was built on %d layers, and would lie on %d", ErrKey, len(ancestors), len(kinds))
+	}
+	for i, kind := range kinds {
+		check := ids.CheckInKind(kind)
+		if check != "" && (o.Key == nil || ancestors[i].check() != check) {
+			return fmt.Errorf("%w: a new layer does not have the key of its ancestor at depth %d", ErrKey, i+1)
+		}
+	}
+	return nil
+}
+
+// Kinds returns the kinds of some layers.
+func Kinds(layers []*api.Layer) []string {
+	kinds := make([]string, len(layers))
+	for i, l := range layers {
+		kinds[i] = l.Spec.Kind
+	}
+	return kinds
+}
 
 // sealOverhead is a nonce and a tag.
 const sealOverhead = 12 + 16

@@ -1,6 +1,7 @@
 package layer
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -18,6 +19,7 @@ type Object struct {
 	// Key opens the layer and its ancestors. It is nil if the layer is in the clear.
 	Key *Key
 
+	index    *index
 	segments []segment
 }
 
@@ -40,6 +42,18 @@ func (o *Object) add(segments ...segment) {
 		o.Size += s.size
 		o.segments = append(o.segments, s)
 	}
+}
+
+// addTail ends the object with its index, and describes it.
+func (o *Object) addTail() error {
+	tail := o.index.encodeTail()
+	if len(tail) > maxTail {
+		return fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
+	}
+	o.add(segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})
+	o.Kind = o.index.kind()
+	o.IndexCost = o.index.cost()
+	return nil
 }
 
 // ReadAt implements io.ReaderAt. Its error is ErrChanged if a file has changed.

@@ -12,7 +12,7 @@ import (
 
 // OpenOptions may be empty.
 type OpenOptions struct {
-	// Key is that of the chain's head, if it is encrypted.
+	// Key is that of the chain's head, if it is encrypted. The default is that of a KeyedSource.
 	Key *Key
 	// IndexBudget bounds the memory for the chain's indexes. The default is DefaultIndexBudget.
 	IndexBudget int64
@@ -20,13 +20,14 @@ type OpenOptions struct {
 	Pool *IndexPool
 }
 
-// Open is OpenWith for a chain in the clear.
+// Open is OpenWith with no options.
 func Open(ctx context.Context, source Source) (*Chain, error) {
 	return OpenWith(ctx, source, OpenOptions{})
 }
 
 // OpenWith fetches the indexes of all layers at once, with one read for each.
 func OpenWith(ctx context.Context, source Source, o OpenOptions) (*Chain, error) {
+	o.Key = cmp.Or(o.Key, KeyOf(source))
 	op := newOpener(source, o)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range op.chain.indexes {

@@ -246,8 +246,8 @@ func TestAgesWithWrongClocks(t *testing.T) {
 		w.expect(s.CreatedUnixMs == ahead.CreatedUnixMs+1, fmt.Sprint(s, " not to come just after ", ahead))
 	}
 	eventually(w, "a child is on another shard", func() bool {
-		child := w.publish(ahead.Head, 1)
-		wantNext(child.Snapshot)
+		child := w.pushText(ahead.Head, token())
+		wantNext(child)
 		return shardOf(child.Id) != shardOf(ahead.Id)
 	})
 	for _, follows := range []string{ahead.Id, ahead.Head} {

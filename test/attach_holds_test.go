@@ -99,7 +99,8 @@ func copiedJournal(w *world) {
 	w.check(err)
 	// This stands for a restore that is under way. Its hold has no owner.
 	journal := w.openJournal(w.sdk, filepath.Join(dirs[0], "restoring.journal"))
-	restoring, err := w.host.Journalled(journal, "").PinLayer(w.ctx, a.chain[0].Id)
+	head := a.chain[len(a.chain)-1].Id
+	restoring, err := w.host.Journalled(journal, "").PinLayer(w.ctx, head)
 	w.check(err)
 	holds := w.holds(w.host)
 
@@ -111,7 +112,7 @@ func copiedJournal(w *world) {
 		return w.run(cmd, 0)
 	}
 	for range 2 { // the first run must not make the copy pass for an original
-		inClone("read", a.chain[0].Id, filepath.Join(w.TempDir(), "layer"))
+		inClone("read", head, filepath.Join(w.TempDir(), "layer"))
 		w.wantHolds(w.host, holds...)
 	}
 	w.wantText(inClone("leftovers"), holds[0], holds[1], "a copy")

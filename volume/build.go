@@ -88,15 +88,19 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	defer cancel()
 	scratch := &scratch{disk: m.disk}
 	defer scratch.close()
-	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers})
+	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers, Encrypt: !m.options.NoEncryption})
 	if err != nil {
+		return nil, err
+	}
+	below := l.relative.record.Layers[:l.above]
+	if err := object.CheckAncestors(layer.Kinds(below)); err != nil {
 		return nil, err
 	}
 	source, err := client.Split(ctx, object.Kind, object, object.Size)
 	if err != nil {
 		return nil, err
 	}
-	below := l.relative.record.Layers[:l.above]
+	source.Key = object.Key.Bytes()
 	c, err := m.holds.addLayer(ctx, l.namespace, below, source, l.sizes)
 	if err != nil {
 		return nil, err

@@ -137,7 +137,7 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	hold, err := host.PinLayer(ctx, c.head())
+	hold, err := host.PinLayerWithKey(ctx, c.head(), c.record.Key)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
 		c.unheld.Store(&err)
@@ -159,6 +159,9 @@ func (c *chain) problem() error {
 
 // Chain is that of layer.Source.
 func (c *chain) Chain() []*api.Layer { return c.record.Layers }
+
+// EncryptionKey is that of layer.KeyedSource.
+func (c *chain) EncryptionKey() []byte { return c.record.Key }
 
 // ReadRange is that of layer.Source.
 func (c *chain) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {

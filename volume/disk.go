@@ -42,6 +42,7 @@ type chainRecord struct {
 	Owner  string           `json:"owner,omitempty"` // of its hold, in the journal
 	Layers []*api.Layer     `json:"layers,omitempty"`
 	Sizes  map[string]int64 `json:"sizes,omitempty"` // of its files
+	Key    []byte           `json:"key,omitempty"`   // of its last layer, if that is encrypted
 }
 
 type imageRecord struct {

@@ -167,7 +167,7 @@ func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.H
 	if err != nil {
 		return nil, err
 	}
-	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Sizes: map[string]int64{}})
+	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
 	c.inherit(client.Kept{Hold: hold})
 	opened, err := c.open(ctx)
 	if err != nil {
@@ -191,7 +191,7 @@ func (h *holds) addLayer(ctx context.Context, namespace string, below []*api.Lay
 	if err != nil {
 		return nil, err
 	}
-	c := h.newChain(chainRecord{Owner: owner, Layers: slices.Concat(below, withoutURLs(draft.Layers())), Sizes: sizes})
+	c := h.newChain(chainRecord{Owner: owner, Layers: slices.Concat(below, withoutURLs(draft.Layers())), Key: source.Key, Sizes: sizes})
 	c.inherit(client.Kept{Draft: draft})
 	return c, nil
 }
@@ -203,7 +203,7 @@ func (h *holds) empty() *chain {
 	return c
 }
 
-// withoutURLs copies layers, so that no record has a credential.
+// withoutURLs copies layers, so that no record has a credential for the store.
 func withoutURLs(layers []*api.Layer) []*api.Layer {
 	copies := make([]*api.Layer, len(layers))
 	for i, l := range layers {

@@ -62,6 +62,8 @@ type Options struct {
 	// MemoryBytes bounds what checkpoints and merges use together, by making
 	// them wait their turn. The Cache has bounds of its own.
 	MemoryBytes int64
+	// NoEncryption stores new layers in the clear, unless they lie on encrypted ones.
+	NoEncryption bool
 	// KeepImage, if set, is asked about each Image that an earlier Manager left.
 	// One that it keeps is adopted with one Retain, even if its volumes are gone.
 	KeepImage func(id uint64) bool

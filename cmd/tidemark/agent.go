@@ -62,6 +62,7 @@ func init() {
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
+	mayStoreInTheClear(agentCommand, &f.NoEncryption)
 	f.cluster.namesCluster(agentCommand)
 	cobra.CheckErr(agentCommand.MarkFlagRequired("mount"))
 	cobra.CheckErr(agentCommand.MarkFlagRequired("state"))

@@ -67,7 +67,7 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		return nil, err
 	}
 	if earlier != nil {
-		return host.PinLayer(ctx, earlier.Hold.Head())
+		return host.PinLayerWithKey(ctx, earlier.Hold.Head(), earlier.Hold.EncryptionKey())
 	}
 	hold, err := host.PinAny(ctx, target)
 	if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
@@ -162,6 +162,8 @@ type lastingHold struct {
 }
 
 func (l *lastingHold) Chain() []*api.Layer { return l.current.Load().Chain() }
+
+func (l *lastingHold) EncryptionKey() []byte { return l.current.Load().EncryptionKey() }
 
 func (l *lastingHold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	for {

@@ -46,7 +46,7 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		return r.object(resp, nil)
 	})
 	r.asHolder(cmd)
-	cmd.Flags().BoolVar(&presign, "presign", false, "also print a URL for each layer, valid for an hour")
+	cmd.Flags().BoolVar(&presign, "presign", false, "also print a URL for each layer, valid for up to an hour, and with --json the chain's key")
 	root.AddCommand(cmd)
 }
 
@@ -61,7 +61,7 @@ func (r *remote) pinReply(ctx context.Context, hold *client.Hold, presign bool) 
 	}
 	got.Hold.Holder = hold.Request().Holder
 	if presign {
-		return &api.PinResponse{Hold: got.Hold, Chain: got.Chain, Renewal: got.Renewal}, nil
+		return &api.PinResponse{Hold: got.Hold, Chain: got.Chain, Renewal: got.Renewal, EncryptionKey: got.EncryptionKey}, nil
 	}
 	for _, l := range got.Chain {
 		l.Transfer = nil

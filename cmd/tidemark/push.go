@@ -80,7 +80,13 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
 	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
+	mayStoreInTheClear(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
+}
+
+// mayStoreInTheClear gives a command that builds layers the flag that turns their encryption off.
+func mayStoreInTheClear(cmd *cobra.Command, noEncryption *bool) {
+	cmd.Flags().BoolVar(noEncryption, "no-encryption", false, "store new layers in the clear, unless they lie on encrypted ones")
 }
 
 // pushCacheBytes has room for the sums of 50 GiB of files.

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	var onto string
+	var o files.SquashOptions
 	var keep bool
 	cmd := &cobra.Command{
 		Use:   "squash [--onto ANCESTOR] SNAPSHOT",
@@ -38,7 +38,7 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		if err != nil {
 			return err
 		}
-		squashed, err := squash(ctx, r, host, hold, onto)
+		squashed, err := squash(ctx, r, host, hold, o)
 		if squashed != nil && !keep {
 			failed := r.Replace(ctx, hold.Snapshot(), squashed.Id)
 			if failed != nil {
@@ -49,24 +49,26 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		return errors.Join(err, hold.Release(ctx))
 	})
 	r.holdsWhileRunning(cmd)
-	cmd.Flags().StringVar(&onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
+	cmd.Flags().StringVar(&o.Onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the old snapshot and its names as they are")
+	mayStoreInTheClear(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
 }
 
-func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, onto string) (*api.Snapshot, error) {
+func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, o files.SquashOptions) (*api.Snapshot, error) {
 	old, _, err := r.Snapshot(ctx, hold.Snapshot())
 	if err != nil {
 		return nil, err
 	}
-	if _, err := ids.ParseLayer(onto); err != nil && onto != "" {
-		ancestor, _, err := r.Snapshot(ctx, onto)
+	if _, err := ids.ParseLayer(o.Onto); err != nil && o.Onto != "" {
+		ancestor, _, err := r.Snapshot(ctx, o.Onto)
 		if err != nil {
 			return nil, err
 		}
-		onto = ancestor.Head
+		o.Onto = ancestor.Head
 	}
 	progress, erase := progressBars()
 	defer erase()
-	return files.Squash(ctx, host, hold, old, files.SquashOptions{Onto: onto, Progress: progress})
+	o.Progress = progress
+	return files.Squash(ctx, host, hold, old, o)
 }

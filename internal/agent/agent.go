@@ -54,6 +54,8 @@ type Options struct {
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
+	// NoEncryption stores new layers in the clear, unless they lie on encrypted ones.
+	NoEncryption bool
 	// NoResend makes the server behave as on a kernel before 6.9.
 	NoResend bool
 
@@ -185,12 +187,13 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 	// The first tries may find locks that a dying server is about to release.
 	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
 		a.manager, err = volume.NewManager(ctx, volume.Options{
-			Dir:         filepath.Join(a.State, "volumes"),
-			Host:        a.life.Host(),
-			Cache:       a.layers,
-			MemoryBytes: a.MemoryBytes / 4,
-			KeepImage:   handles.Uses,
-			Log:         a.Log,
+			Dir:          filepath.Join(a.State, "volumes"),
+			Host:         a.life.Host(),
+			Cache:        a.layers,
+			MemoryBytes:  a.MemoryBytes / 4,
+			NoEncryption: a.NoEncryption,
+			KeepImage:    handles.Uses,
+			Log:          a.Log,
 		})
 		if err == nil {
 			return nil

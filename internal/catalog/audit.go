@@ -133,7 +133,7 @@ func (v *View) auditSnapshot(s Snapshot) string {
 			return fmt.Sprintf("%v is not listed under its label %q", s.ID, l.Name)
 		}
 	}
-	return ""
+	return v.auditKey(s.ID, s.Head, s.Key)
 }
 
 func (v *View) auditHold(h Hold) string {
@@ -144,6 +144,8 @@ func (v *View) auditHold(h Hold) string {
 		return fmt.Sprintf("%v does not keep its layer", h.ID)
 	case !v.has(tokenKey(h.Token)):
 		return fmt.Sprintf("the token of %v is forgotten", h.ID)
+	case h.ID.Holder != linkHolder:
+		return v.auditKey(h.ID, h.Layer, h.Key)
 	}
 	return ""
 }

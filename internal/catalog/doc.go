@@ -12,7 +12,7 @@
 // Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
 // serials.go, ownership.go and loss.go keep a copy of the catalog from doing harm.
 // recovery.go and mend.go matter only after a restore or a forced start. keys.go
-// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I15.
+// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I16.
 package catalog
 
 import "errors"
@@ -40,6 +40,8 @@ const (
 	SnapshotNamed
 	NotGranted
 	GrantLapsed
+	WrongKey
+	ClearOnEncrypted
 )
 
 func (r Refusal) Error() string {
@@ -56,6 +58,10 @@ func (r Refusal) Error() string {
 		return "no grant, cited hold or scope allows this"
 	case GrantLapsed:
 		return "the grant is past its deadline or revoked; ask the scheduler for another"
+	case WrongKey:
+		return "encryption_key is missing, or does not fit the layer's kind; only an encrypted layer that has a snapshot or a hold of its own can do without it"
+	case ClearOnEncrypted:
+		return "a layer on an encrypted one must be encrypted too, or no key would open its chain"
 	case ChainTooDeep:
 		return "a chain has at most 60 layers; start a new chain"
 	case HolderFenced:

@@ -52,7 +52,12 @@ func (tx *Tx) Pin(req Pin) (Hold, error) {
 			return record{}, err
 		}
 		if req.Snapshot.Serial == 0 {
-			if _, err := tx.sealed(req.Layer); err != nil {
+			layer, err := tx.sealed(req.Layer)
+			if err != nil {
+				return record{}, err
+			}
+			req.Key.Wrapped, err = tx.keyFor(layer, req.Key)
+			if err != nil {
 				return record{}, err
 			}
 			return tx.holdWhole(req.Request, req.Layer, 0)
@@ -61,6 +66,7 @@ func (tx *Tx) Pin(req Pin) (Hold, error) {
 		if err != nil {
 			return record{}, err
 		}
+		req.Key.Wrapped = snapshot.Key
 		// A snapshot keeps its head, which was sealed when it was published.
 		return tx.holdWhole(req.Request, snapshot.Head, snapshot.ID.Serial)
 	})
@@ -76,8 +82,9 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (record, 
 
 func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
 	id := ids.Hold{Shard: tx.shard, Holder: req.Holder.Number, Serial: tx.newSerial()}
-	tx.put(holdKey(id), &Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, snapshot: snapshot})
-	tx.mark(heldKey(layer.Serial, id.Serial))
+	h := &Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, snapshot: snapshot}
+	tx.put(holdKey(id), h)
+	tx.markHeld(h)
 	tx.State.Counts.Holds++
 	return record{outcome: held, serial: id.Serial, layer: layer.Serial}
 }
@@ -160,6 +167,9 @@ func (tx *Tx) Add(req Add) (Added, error) {
 			return record{}, ChainTooDeep
 		}
 		if err := tx.whole(parent.ID); err != nil {
+			return record{}, err
+		}
+		if err := tx.checkNewKeys(req, parent); err != nil {
 			return record{}, err
 		}
 		if !req.FewSiblings {
@@ -281,6 +291,11 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 			return record{}, err
 		}
 		head, _ := tx.row(req.Head.Serial)
+		wrapped, err := tx.keyFor(head, req.Key)
+		if err != nil {
+			return record{}, err
+		}
+		s.Key = wrapped
 		created, err := tx.creationTime(req, head)
 		if err != nil {
 			return record{}, err
@@ -350,6 +365,7 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	}
 	s.Deleted, s.Labels = true, nil
 	s.DeletedBy = tx.Actor
+	s.Key = ""
 	tx.put(snapshotKey(id.Serial), &s)
 	tx.remove(headKey(s.Head.Serial, id.Serial))
 	tx.remove(namespaceKey(s.Namespace, id.Serial))

@@ -27,7 +27,7 @@ const (
 
 	// The references. A layer is garbage when it has no row in either.
 	tableKeeper = 'r' // layer, byHead or byChild, serial of the snapshot or child
-	tableHeld   = 'h' // layer, serial of the hold
+	tableHeld   = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
 	tableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted

@@ -52,6 +52,9 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if int(parent.depth)+len(req.Specs) > MaxDepth {
 			return record{}, ChainTooDeep
 		}
+		if err := tx.checkNewKeys(req, parent); err != nil {
+			return record{}, err
+		}
 		if parent.isLink {
 			tx.notePublished(&parent, req.ParentPublished)
 		}

@@ -138,6 +138,8 @@ type Snapshot struct {
 	ReplacedBy ids.Snapshot
 	// These are copies of Tx.Actor.
 	PublishedBy, DeletedBy string
+	// Key is the wrapped key of its head, if that is encrypted. A tombstone has none.
+	Key string
 
 	token  ids.Token
 	ticket uint64 // the latest under which it may have been named; see name.go
@@ -150,7 +152,11 @@ func (s *Snapshot) fields(c *codec) {
 	stamped := s.ticket != 0
 	replaced := s.ReplacedBy.Serial != 0
 	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
-	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors)
+	hasKey := s.Key != ""
+	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors, &hasKey)
+	if hasKey {
+		c.text(&s.Key)
+	}
 	if hasActors {
 		c.text(&s.PublishedBy)
 		c.text(&s.DeletedBy)
@@ -184,6 +190,7 @@ type Hold struct {
 	Token    ids.Token
 	Released bool
 	Terms    string // as in Request
+	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
 
 	snapshot uint64 // that it was pinned by, if any
 }
@@ -193,8 +200,11 @@ func (h *Hold) fields(c *codec) {
 	older(c, h.ID.Serial, &h.Layer.Serial)
 	older(c, h.ID.Serial, &h.snapshot)
 	c.fixed(h.Token[:])
-	if c.optional(h.Terms != "") {
+	if c.optional(h.Terms != "" || h.Key != "") {
 		c.text(&h.Terms)
+	}
+	if c.optional(h.Key != "") {
+		c.text(&h.Key)
 	}
 }
 

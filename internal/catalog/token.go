@@ -19,6 +19,8 @@ type Request struct {
 	Denied error
 	Terms  string
 
+	Key OfferedKey
+
 	ofLink bool // its token is from a node's clock, which proves nothing
 }
 

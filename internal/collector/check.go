@@ -76,9 +76,9 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	for missing := view.MissingLayers(ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
 		for _, id := range missing {
 			if id.Shard == c.Shard {
-				note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
+				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
 			} else {
-				note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))
+				Note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))
 			}
 		}
 		missing = view.MissingLayers(missing[len(missing)-1], c.Sizes.Page)
@@ -102,7 +102,7 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 				return err
 			}
 			if problem != "" {
-				note(report, problem)
+				Note(report, problem)
 			}
 		}
 		if after = last; after == nil {
@@ -112,7 +112,8 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 	return ctx.Err()
 }
 
-func note(report *api.CheckResponse, problem string) {
+// Note adds a problem to a report.
+func Note(report *api.CheckResponse, problem string) {
 	if report.ProblemCount++; len(report.Problems) < examples {
 		report.Problems = append(report.Problems, problem)
 	}

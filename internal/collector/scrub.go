@@ -150,7 +150,7 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 	}
 	for _, p := range batch {
 		if p.unreadable() {
-			note(report, fmt.Sprintf("sealed layer %v could not be read: %v", p.layer.ID, p.err))
+			Note(report, fmt.Sprintf("sealed layer %v could not be read: %v", p.layer.ID, p.err))
 			s.unreadable.add(*p, read)
 			continue
 		}
@@ -165,7 +165,7 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 		// The comparison with the listing may have found it already.
 		problem := fmt.Sprintf("the object of sealed layer %v is missing or damaged", p.layer.ID)
 		if lost && !slices.Contains(report.Problems, problem) {
-			note(report, problem)
+			Note(report, problem)
 		}
 	}
 	return nil

@@ -67,7 +67,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	})
 	local := &server.Local{
 		Shard: &shard.Shard{
-			ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Peers: n.router.Peers(),
+			ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			Era: rows.Era(), ColdStart: rows.ColdStart(), Announce: owner.EnsureRecord,
 		},
 		Owner: owner,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -234,6 +235,10 @@ func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.
 // Check checks the shard against itself and the bucket.
 func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
 	report, err := l.Collector.Check(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = l.CheckKeys(ctx, func(problem string) { collector.Note(report, problem) })
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,11 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	if f.err != nil {
 		return nil, f.err
 	}
+	key, err := s.offer(req.EncryptionKey)
+	if err != nil {
+		return nil, err
+	}
+	pin.Key = key
 	s.Arbiter.Committed().PreparePin(pin)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
@@ -32,6 +37,10 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil
+	}
+	reply.EncryptionKey, err = s.reveal(hold)
+	if err != nil {
+		return nil, err
 	}
 	fullyPacked := req.Presign && req.PackUrls && req.Packed
 	if fullyPacked {

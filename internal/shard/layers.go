@@ -17,7 +17,7 @@ const verifyTimeout = 10 * time.Second
 
 // AddLayers stacks open layers here, or has the shard that was chosen do it.
 func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	add, err := parseAdd(req)
+	add, err := s.parseAdd(req)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	return s.addedReply(ctx, req, added)
 }
 
-func parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
+func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	f := newForm("add")
 	add := catalog.Add{
 		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
@@ -51,7 +51,12 @@ func parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
 	f.checkParts(req.GetLayers(), add.Specs)
-	return add, f.err
+	if f.err != nil {
+		return add, f.err
+	}
+	var err error
+	add.Key, err = s.offer(req.GetEncryptionKey())
+	return add, err
 }
 
 func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {

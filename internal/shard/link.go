@@ -12,7 +12,7 @@ import (
 
 // AddForwarded stacks layers under a link to their parent, or as a new chain.
 func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
-	add, err := parseAdd(req.Request)
+	add, err := s.parseAdd(req.Request)
 	if err != nil {
 		return nil, err
 	}

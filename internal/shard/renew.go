@@ -37,6 +37,10 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	}
 	chain := sealedLayers(entries)
 	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, entries)}
+	reply.EncryptionKey, err = s.reveal(hold)
+	if err != nil {
+		return nil, err
+	}
 	if req.CountShared {
 		reply.SharedLayers = int32(view.SharedLayers(entries))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -31,6 +32,7 @@ type Shard struct {
 	Arbiter arbiter.Arbiter
 	Store   Store
 	Proofs  *proof.Signer // without it, URLs come with no proof
+	Keys    *keyring.Ring // without it, no layer can be encrypted
 	Peers   api.PeerServiceClient
 	// These are the engine's count of the times that the shard has gone back, and
 	// its name for the last cold start.
@@ -77,21 +79,23 @@ func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T
 }
 
 var reasons = map[catalog.Refusal]api.Reason{
-	catalog.TokenMismatch:   api.TokenMismatch,
-	catalog.TokenExpired:    api.TokenExpired,
-	catalog.LayerCondemned:  api.LayerCondemned,
-	catalog.LayerNotSealed:  api.LayerNotSealed,
-	catalog.ChainTooDeep:    api.ChainTooDeep,
-	catalog.HolderFenced:    api.HolderFenced,
-	catalog.UnknownHolder:   api.NotFound,
-	catalog.UnknownLayer:    api.NotFound,
-	catalog.UnknownSnapshot: api.NotFound,
-	catalog.SnapshotDeleted: api.SnapshotDeleted,
-	catalog.UnknownName:     api.NotFound,
-	catalog.NameMoved:       api.NameMoved,
-	catalog.SnapshotNamed:   api.SnapshotNamed,
-	catalog.NotGranted:      api.NotGranted,
-	catalog.GrantLapsed:     api.GrantLapsed,
+	catalog.TokenMismatch:    api.TokenMismatch,
+	catalog.TokenExpired:     api.TokenExpired,
+	catalog.LayerCondemned:   api.LayerCondemned,
+	catalog.LayerNotSealed:   api.LayerNotSealed,
+	catalog.WrongKey:         api.WrongKey,
+	catalog.ClearOnEncrypted: api.WrongKey,
+	catalog.ChainTooDeep:     api.ChainTooDeep,
+	catalog.HolderFenced:     api.HolderFenced,
+	catalog.UnknownHolder:    api.NotFound,
+	catalog.UnknownLayer:     api.NotFound,
+	catalog.UnknownSnapshot:  api.NotFound,
+	catalog.SnapshotDeleted:  api.SnapshotDeleted,
+	catalog.UnknownName:      api.NotFound,
+	catalog.NameMoved:        api.NameMoved,
+	catalog.SnapshotNamed:    api.SnapshotNamed,
+	catalog.NotGranted:       api.NotGranted,
+	catalog.GrantLapsed:      api.GrantLapsed,
 }
 
 // Passing reports whether a call failed only because its shard is changing its leader

@@ -27,6 +27,11 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if f.err != nil {
 		return nil, f.err
 	}
+	key, err := s.offer(req.EncryptionKey)
+	if err != nil {
+		return nil, err
+	}
+	publish.Key = key
 	original, err := s.original(ctx, req, publish.Namespace)
 	if err != nil {
 		return nil, err

@@ -96,6 +96,9 @@ func (c *Cache) newSource(hold layer.Source) *source {
 // Chain implements layer.Source.
 func (s *source) Chain() []*api.Layer { return s.hold.Chain() }
 
+// EncryptionKey implements layer.KeyedSource.
+func (s *source) EncryptionKey() []byte { return layer.KeyOf(s.hold).Bytes() }
+
 // ReadRange implements layer.Source.
 func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	return s.ReadVerified(ctx, i, p, offset, nil)

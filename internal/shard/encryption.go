@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/keyring"
+)
+
+// offer wraps the encryption key that a request brings, if it brings one. The key is
+// no part of the request's identity, because the layer's kind determines it.
+func (s *Shard) offer(key []byte) (catalog.OfferedKey, error) {
+	if len(key) == 0 {
+		return catalog.OfferedKey{}, nil
+	}
+	if len(key) != ids.EncryptionKeySize || s.Keys == nil {
+		return catalog.OfferedKey{}, api.Errorf(api.InvalidArgument, "encryption_key: give %d bytes, or none", ids.EncryptionKeySize)
+	}
+	wrapped, err := s.Keys.Wrap(key)
+	return catalog.OfferedKey{Check: ids.CheckOfKey(key), Wrapped: string(wrapped)}, err
+}
+
+// reveal returns the key of a hold that is in force, or nil. It is the only way in
+// which a key leaves a node.
+func (s *Shard) reveal(hold catalog.Hold) ([]byte, error) {
+	if hold.Key == "" {
+		return nil, nil
+	}
+	key, err := s.Keys.Unwrap([]byte(hold.Key))
+	if errors.Is(err, keyring.ErrBadWrap) {
+		// No retry can help, and a holder that never learnt of its hold could not release it.
+		// It finds that it has no key, and fsck names the snapshot.
+		return nil, nil
+	}
+	return key, err
+}
+
+// CheckKeys reports each snapshot whose key this node cannot unwrap, or does not fit its head.
+func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) error {
+	const page = 1000
+	view := s.Arbiter.Committed()
+	for after := uint64(0); ctx.Err() == nil; {
+		stored, next := view.StoredKeys(after, page)
+		for _, k := range stored {
+			key, err := s.Keys.Unwrap([]byte(k.Wrapped))
+			if err == nil && ids.CheckOfKey(key) != k.Check {
+				err = errors.New("its key is another layer's")
+			}
+			if err != nil {
+				report(fmt.Sprintf("snapshot %v cannot be decrypted: %v", k.Snapshot, err))
+			}
+		}
+		if next == 0 {
+			return view.Err()
+		}
+		after = next
+	}
+	return ctx.Err()
+}
