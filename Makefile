@@ -37,7 +37,7 @@ bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoint
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores. Many
 # packages start clusters, and if all ran at once their disks could not finish an election.
-test: system-packages lint model ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
+test: system-packages lint model sdk ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
 	go test ./internal/sim -run Schedules -schedules 8000
 	go test -skip 'Schedules' ./internal/sim ./internal/cluster
 	go test -race -count=1 -timeout 30m -p 5 $$(go list ./... | grep -Ev '/(sim|torture|audit)$$')
@@ -185,8 +185,32 @@ alerts: ## Test the alert rules with promtool, which it installs from Debian
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant
 
-generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go code of api/*.proto, and docs/reference.md
+generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference.md
 	cd api && ../.tools/buf generate && ../.tools/buf generate --template buf.doc.yaml
+	go run ./sdk/generate
+
+# Debian's Python packages are for this interpreter, which need not be the first on the path.
+PYTHON ?= /usr/bin/python3
+SDK_SOURCES := LICENSE $(wildcard $(addprefix sdk/python/,README.md pyproject.toml src/tidemark/*.py) $(addprefix sdk/typescript/,README.md *.json src/*.ts))
+
+.PHONY: sdk sdk-tools
+sdk: dist/sdk/SHA256SUMS ## Type-check the Python and TypeScript SDKs, and make a wheel and an npm package in dist/sdk
+
+# Both are built from a copy, so that no file of an earlier build gets into a package.
+dist/sdk/SHA256SUMS: $(SDK_SOURCES) sdk/typescript/node_modules/.package-lock.json | sdk-tools
+	rm -rf $(@D) .tools/sdk && mkdir -p $(@D) .tools/sdk
+	cp -R sdk/python sdk/typescript .tools/sdk && cp LICENSE .tools/sdk/python && cp LICENSE .tools/sdk/typescript
+	cd .tools/sdk/python && $(PYTHON) -m mypy --strict src && $(PYTHON) -m build --wheel --no-isolation --outdir $(CURDIR)/$(@D) >/dev/null
+	cd .tools/sdk/typescript && rm -rf dist && npm pack --loglevel warn --pack-destination $(CURDIR)/$(@D)
+	cd $(@D) && sha256sum *.whl *.tgz > SHA256SUMS
+
+sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json | sdk-tools
+	cd sdk/typescript && npm ci --no-audit --no-fund
+
+sdk-tools:
+	@$(PYTHON) -c 'import setuptools, build, mypy, pip, wheel' 2>/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends python3-build python3-mypy python3-pip python3-setuptools python3-wheel; }
+	@command -v npm >/dev/null || { apt-get update && apt-get install -y --no-install-recommends nodejs npm; }
 
 VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.0.0-g$$(git rev-parse --short HEAD))
 GOARCH ?= $(shell go env GOARCH)
@@ -196,12 +220,13 @@ dist/tidemark:
 	rm -rf dist
 	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/version.release=$(VERSION)' -o $@ ./cmd/tidemark
 
-release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture
+release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture, and the SDKs' packages
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
 	deploy/notices.sh > dist/NOTICES
 	for kind in deb rpm; do VERSION=$(VERSION) GOARCH=$(GOARCH) .tools/nfpm package -f deploy/nfpm.yaml -p $$kind -t dist || exit; done
 	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml
 	cd dist && sha256sum *.deb *.rpm *.tar.gz > SHA256SUMS
+	$(MAKE) sdk
 
 .tools/stamps/%:
 	GOBIN="$(CURDIR)/.tools" go install $*
@@ -217,7 +242,7 @@ system-packages:
 		|| { echo "install a C compiler, curl, jq, Python 3, fio, QEMU and PostgreSQL, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
-	rm -rf bin dist .tools
+	rm -rf bin dist .tools sdk/typescript/node_modules
 
 help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## \(.*\)/\1\t\2/p' $(MAKEFILE_LIST) | expand -t 14

@@ -5,6 +5,8 @@ package api
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 )
@@ -64,6 +66,9 @@ var codes = map[Reason]connect.Code{
 	Overloaded:       connect.CodeResourceExhausted,
 	Unavailable:      connect.CodeUnavailable,
 }
+
+// Reasons returns all reasons, in alphabetical order.
+func Reasons() []Reason { return slices.Sorted(maps.Keys(codes)) }
 
 // Error lets a Reason be the target of errors.Is, for the SDK's errors.
 func (r Reason) Error() string { return string(r) }

@@ -1,0 +1,35 @@
+"""Checkpoint, fork and resume microVM sandboxes with Tidemark.
+
+`Agent` drives the volumes of this host, and `Cluster` manages snapshots, names,
+grants and usage. `errors` has an exception for each reason that a call can fail
+with, and `messages` has all the types of the API.
+"""
+
+from . import errors, messages
+from ._agent import Agent, Volume
+from ._cluster import Cluster
+from ._failure import ConfigurationError, TidemarkError
+from ._grants import sign_grant
+from ._tokens import new_token
+from .messages import Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Snapshot, Usage
+
+__all__ = [
+    "Agent",
+    "Cluster",
+    "ConfigurationError",
+    "Firecracker",
+    "Namespace",
+    "NoVm",
+    "Qemu",
+    "Quota",
+    "QuotaScope",
+    "RetentionRule",
+    "Snapshot",
+    "TidemarkError",
+    "Usage",
+    "Volume",
+    "errors",
+    "messages",
+    "new_token",
+    "sign_grant",
+]

@@ -1,0 +1,135 @@
+"""The volumes of this host's agent."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping
+from datetime import timedelta
+from pathlib import Path
+
+from . import messages, services
+from ._codec import milliseconds, present
+from ._endpoint import AgentEndpoint
+from ._failure import ConfigurationError
+from ._tokens import new_token
+from ._transport import Transport
+
+# A restart takes much less, so after this many seconds the agent is not running.
+_MAX_ABSENCE = 10.0
+
+
+class Agent:
+    """A client of `tidemark agent`. It is safe to use from many threads.
+
+    Each call is repeated while the agent restarts, for up to `timeout` seconds.
+    """
+
+    def __init__(self, socket: str | os.PathLike[str] | None = None, *, timeout: float = 600) -> None:
+        """`socket` is the agent's socket or its state directory. The default is in TIDEMARK_AGENT."""
+        socket = socket or os.environ.get("TIDEMARK_AGENT")
+        if not socket:
+            raise ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT")
+        self._transport = Transport([AgentEndpoint(os.fspath(socket))], timeout, max_absence=_MAX_ABSENCE)
+        self.service = services.AgentService(self._transport)
+
+    def close(self) -> None:
+        """Closes the idle connections. Volumes stay open."""
+        self._transport.close()
+
+    def __enter__(self) -> Agent:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def create_volume(self, name: str, files: Mapping[str, int] | None = None, *, grant: str = "", memory: str | None = None) -> Volume:
+        """Makes a volume of files that have these sizes, and are full of zeros.
+
+        `memory` names the read-only file that a VM will map. It is "memory" by default, and "" means none.
+        """
+        request = messages.CreateVolumeRequest(name=name, files=dict(files or {}), grant=grant, memory=memory)
+        return Volume(self.service, present(self.service.create_volume(request).volume))
+
+    def open_volume(
+        self, name: str, snapshot: str = "", *, grant: str = "", memory: str | None = None, vmm: str = "", force: bool = False
+    ) -> Volume:
+        """Makes the files of a snapshot appear. With a grant, which names it, `snapshot` may be left out.
+
+        A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
+        """
+        request = messages.OpenVolumeRequest(name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force)
+        return Volume(self.service, present(self.service.open_volume(request).volume))
+
+    def list_volumes(self) -> list[Volume]:
+        return [Volume(self.service, info) for info in self.service.list_volumes(messages.ListVolumesRequest()).volumes]
+
+    def status(self) -> messages.GetAgentStatusResponse:
+        return self.service.get_agent_status(messages.GetAgentStatusRequest())
+
+
+class Volume:
+    """A directory of writable files. Only a checkpoint makes them durable. A `with` block closes it."""
+
+    def __init__(self, service: services.AgentService, info: messages.Volume) -> None:
+        self._service = service
+        self.info = info
+        """As it was when the volume was opened, listed or extended."""
+
+    @property
+    def name(self) -> str:
+        return self.info.name
+
+    @property
+    def path(self) -> Path:
+        return Path(self.info.path)
+
+    def __repr__(self) -> str:
+        return f"<Volume {self.name!r} at {self.info.path!r}>"
+
+    def checkpoint(
+        self,
+        *,
+        namespace: str = "",
+        labels: Mapping[str, str] | None = None,
+        ttl: timedelta | None = None,
+        last: bool = False,
+        vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
+        token: str | None = None,
+    ) -> messages.Snapshot:
+        """Publishes the files as they are at one instant, and returns once that is durable.
+
+        Under a grant, the namespace is the grant's. `last` says that the volume is about to
+        leave this host. `vmm` is the VMM to pause and capture, if it is not a QEMU that
+        `tidemark volume qemu` has started.
+        """
+        request = messages.CheckpointVolumeRequest(
+            name=self.name,
+            token=token or new_token(),
+            namespace=namespace,
+            labels=dict(labels or {}),
+            ttl_ms=milliseconds(ttl),
+            last=last,
+            firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
+            qemu=vmm if isinstance(vmm, messages.Qemu) else None,
+            no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
+        )
+        return present(self._service.checkpoint_volume(request).snapshot)
+
+    def fork(self, name: str, snapshot_id: str) -> Volume:
+        """Opens one of this volume's checkpoints as a new volume on this host. It needs no grant of its own."""
+        request = messages.OpenVolumeRequest(name=name, snapshot=snapshot_id, fork_of=self.name, memory=self.info.memory)
+        return Volume(self._service, present(self._service.open_volume(request).volume))
+
+    def extend(self, grant: str) -> None:
+        """Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot."""
+        self.info = present(self._service.extend_volume(messages.ExtendVolumeRequest(name=self.name, grant=grant)).volume)
+
+    def close(self) -> None:
+        """Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone."""
+        self._service.close_volume(messages.CloseVolumeRequest(name=self.name, id=self.info.id))
+
+    def __enter__(self) -> Volume:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

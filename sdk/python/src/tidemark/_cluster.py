@@ -1,0 +1,269 @@
+"""What a scheduler, a tenant or an admin asks of the nodes."""
+
+from __future__ import annotations
+
+import os
+import ssl
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import timedelta
+from typing import Protocol, TypeVar
+
+from . import _grants, messages, services
+from ._codec import milliseconds, present
+from ._endpoint import NodeEndpoint
+from ._failure import ConfigurationError
+from ._tokens import new_token
+from ._transport import Transport
+from .errors import NotFoundError, SnapshotDeletedError
+
+_PAGE_SIZE = 1000
+_TRY_TIMEOUT = 2.0
+
+
+class Cluster:
+    """A client of a cluster's nodes. It is safe to use from many threads.
+
+    Each call is repeated, on one node after another and under one token, until its
+    answer is final or `timeout` seconds have passed.
+    """
+
+    def __init__(
+        self,
+        nodes: str | Sequence[str] | None = None,
+        *,
+        api_key: str | None = None,
+        authority: str | os.PathLike[str] | None = None,
+        credential: str | os.PathLike[str] | None = None,
+        timeout: float = 30,
+    ) -> None:
+        """It does not wait for the cluster.
+
+        `nodes` are URLs, as a list or with commas between them. `authority` is the path of the
+        cluster's authority.crt, and `credential` that of a file from `tidemark certs issue`.
+        The defaults are in TIDEMARK_NODE, TIDEMARK_API_KEY, TIDEMARK_AUTHORITY and TIDEMARK_CREDENTIAL.
+        """
+        if nodes is None:
+            nodes = os.environ.get("TIDEMARK_NODE", "")
+        urls = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
+        if not urls:
+            raise ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE")
+        # Who the caller is comes from the arguments or from the environment, and never from both.
+        if api_key is None and credential is None:
+            api_key = os.environ.get("TIDEMARK_API_KEY") or None
+            credential = os.environ.get("TIDEMARK_CREDENTIAL") or None
+        if api_key is not None:
+            api_key = api_key.strip()
+            _grants.split_key(api_key)
+        tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
+        self._api_key = api_key
+        self._transport = Transport([NodeEndpoint(url, tls, api_key) for url in urls], timeout, try_timeout=_TRY_TIMEOUT)
+        self.repository = services.RepositoryService(self._transport)
+        self.tenants = services.TenantService(self._transport)
+        self.access = services.AccessService(self._transport)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._transport.close()
+
+    def __enter__(self) -> Cluster:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # Snapshots
+
+    def get_snapshot(self, snapshot: str) -> messages.Snapshot:
+        """Takes an ID or a name."""
+        snapshot_id = self.resolve(snapshot)
+        while True:
+            try:
+                return present(self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id)).snapshot)
+            except (SnapshotDeletedError, NotFoundError):
+                moved_to = self.resolve(snapshot)
+                if moved_to == snapshot_id:
+                    raise
+                snapshot_id = moved_to
+
+    def list_snapshots(
+        self, namespace: str, *, labels: Mapping[str, str] | None = None, sizes: bool = False
+    ) -> Iterator[messages.Snapshot]:
+        """Lists those that have all of the labels, in no particular order."""
+        for page in _pages(
+            lambda token: self.repository.list_snapshots(
+                messages.ListSnapshotsRequest(
+                    namespace=namespace, labels=dict(labels or {}), sizes=sizes, page_size=_PAGE_SIZE, page_token=token
+                )
+            )
+        ):
+            yield from page.snapshots
+
+    def delete_snapshot(self, snapshot_id: str) -> messages.DeleteSnapshotResponse:
+        """It is refused while the snapshot has a name. Volumes that were opened from it run on."""
+        return self.repository.delete_snapshot(messages.DeleteSnapshotRequest(snapshot=snapshot_id))
+
+    def set_expiry(self, snapshot_id: str, ttl: timedelta | None, *, token: str | None = None) -> messages.Snapshot:
+        """Has the cluster delete a snapshot once `ttl` has passed and it has no name. None means never."""
+        request = messages.SetExpiryRequest(token=token or new_token(), snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
+        return present(self.tenants.set_expiry(request).snapshot)
+
+    # Names
+
+    def resolve(self, snapshot: str) -> str:
+        """Returns the ID that a name points to, or an ID as it is."""
+        if ":" not in snapshot:
+            return snapshot
+        return self.repository.get_name(messages.GetNameRequest(name=snapshot)).snapshot
+
+    def set_name(self, name: str, snapshot_id: str, *, expected: str | None = None, token: str | None = None) -> str | None:
+        """Points a name, such as "team/app:latest", at a snapshot, and returns what it pointed to before.
+
+        With `expected`, it raises NameMovedError unless the name points to that ID, or for "" is new.
+        """
+        if not snapshot_id:
+            raise ValueError("give a snapshot's ID; remove_name removes a name")
+        return self._change_name(name, snapshot_id, expected, token)
+
+    def remove_name(self, name: str, *, expected: str | None = None, token: str | None = None) -> str | None:
+        """Like set_name. The snapshot stays."""
+        return self._change_name(name, "", expected, token)
+
+    def _change_name(self, name: str, snapshot_id: str, expected: str | None, token: str | None) -> str | None:
+        request = messages.SetNameRequest(token=token or new_token(), name=name, snapshot=snapshot_id, expected=expected)
+        return self.repository.set_name(request).previous or None
+
+    def list_names(self, prefix: str = "", *, snapshot_id: str = "") -> Iterator[messages.Name]:
+        """Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/"."""
+        for page in _pages(
+            lambda token: self.repository.list_names(
+                messages.ListNamesRequest(prefix=prefix, snapshot=snapshot_id, page_size=_PAGE_SIZE, page_token=token)
+            )
+        ):
+            yield from page.names
+
+    # Usage, quotas and retention
+
+    def get_namespace(self, namespace: str) -> messages.Namespace:
+        """Returns its usage, which may be a second old, its quota and its retention rule."""
+        return present(self.tenants.get_namespace(messages.GetNamespaceRequest(namespace=namespace)).namespace)
+
+    def list_namespaces(self, prefix: str = "") -> Iterator[messages.Namespace]:
+        """Lists those that the caller may see, in order."""
+        for page in _pages(
+            lambda token: self.tenants.list_namespaces(messages.ListNamespacesRequest(prefix=prefix, page_size=_PAGE_SIZE, page_token=token))
+        ):
+            yield from page.namespaces
+
+    def get_quota(self, scope: str | messages.QuotaScope) -> messages.GetQuotaResponse:
+        """For admins. A string is a namespace."""
+        return self.tenants.get_quota(messages.GetQuotaRequest(scope=_scope(scope)))
+
+    def set_quota(self, scope: str | messages.QuotaScope, quota: messages.Quota, *, token: str | None = None) -> messages.SetQuotaResponse:
+        """For admins. It replaces all limits: one that is None is inherited, and -1 is no limit."""
+        return self.tenants.set_quota(messages.SetQuotaRequest(token=token or new_token(), scope=_scope(scope), quota=quota))
+
+    def set_retention(self, namespace: str, rule: messages.RetentionRule | None, *, token: str | None = None) -> None:
+        """Has the cluster delete what the rule selects, from now on. None removes the rule."""
+        self.tenants.set_retention(messages.SetRetentionRequest(token=token or new_token(), namespace=namespace, rule=rule))
+
+    def plan_retention(self, namespace: str, rule: messages.RetentionRule | None = None) -> messages.PlanRetentionResponse:
+        """Says what a rule, or else the namespace's own, would delete now. It changes nothing."""
+        return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=namespace, rule=rule))
+
+    # Grants and API keys
+
+    def sign_grant(
+        self,
+        host: str,
+        *,
+        snapshot: str | None = None,
+        namespace: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        host_labels: Sequence[str] = (),
+        valid_for: timedelta = timedelta(days=1),
+        token: str | None = None,
+    ) -> str:
+        """It is `tidemark.sign_grant` with this client's key. It makes a call only to resolve a name."""
+        if self._api_key is None:
+            raise ConfigurationError("signing a grant takes an API key; give api_key, or set TIDEMARK_API_KEY")
+        return _grants.sign_grant(
+            self._api_key,
+            host,
+            snapshot=snapshot and self.resolve(snapshot),
+            namespace=namespace,
+            labels=labels,
+            host_labels=host_labels,
+            valid_for=valid_for,
+            token=token,
+        )
+
+    def get_caller(self) -> messages.Caller:
+        """Says who the nodes take this client for."""
+        return present(self.access.get_caller(messages.GetCallerRequest()).caller)
+
+    def create_api_key(
+        self,
+        name: str,
+        *,
+        read: Sequence[str] = (),
+        write: Sequence[str] = (),
+        signs_grants: bool = False,
+        admin: bool = False,
+        valid_for: timedelta = timedelta(days=365),
+    ) -> messages.CreateApiKeyResponse:
+        """For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret."""
+        if isinstance(read, str) or isinstance(write, str):  # "team-*" would become a list that has "*"
+            raise TypeError("read and write are lists of namespaces")
+        expires = time.time_ns() // 1_000_000 + milliseconds(valid_for)
+        key = messages.ApiKey(name=name, read=list(read), write=list(write), signs_grants=signs_grants, admin=admin, expires_unix_ms=expires)
+        return self.access.create_api_key(messages.CreateApiKeyRequest(key=key))
+
+    def list_api_keys(self) -> Iterator[messages.ApiKey]:
+        """For admins."""
+        for page in _pages(lambda token: self.access.list_api_keys(messages.ListApiKeysRequest(page_token=token))):
+            yield from page.keys
+
+    def revoke(self, credential_id: str) -> None:
+        """For admins. It takes the ID of an API key, a grant or a certificate."""
+        self.access.revoke(messages.RevokeRequest(credential=credential_id))
+
+
+def _tls_context(authority: str | os.PathLike[str] | None, credential: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trusted = authority or credential  # a credential has its authority's certificate too
+    try:
+        if trusted:
+            context.load_verify_locations(trusted)
+        else:
+            context.load_default_certs()
+    except OSError as error:
+        raise ConfigurationError(f"cannot read a certificate from {trusted}: {error}") from error
+    try:
+        if credential:
+            context.load_cert_chain(credential)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read a credential from {credential}: {error}") from error
+    return context
+
+
+def _scope(scope: str | messages.QuotaScope) -> messages.QuotaScope:
+    return messages.QuotaScope(namespace=scope) if isinstance(scope, str) else scope
+
+
+class _HasNextPage(Protocol):
+    @property
+    def next_page_token(self) -> str:
+        ...
+
+
+_Page = TypeVar("_Page", bound=_HasNextPage)
+
+
+def _pages(fetch: Callable[[str], _Page]) -> Iterator[_Page]:
+    """A page may be short or empty before the last."""
+    page = fetch("")
+    yield page
+    while page.next_page_token:
+        page = fetch(page.next_page_token)
+        yield page

@@ -1,0 +1,134 @@
+"""One HTTP request to one node or agent, on a connection that is kept for the next."""
+
+import http.client
+import os
+import socket
+import ssl
+import threading
+import urllib.parse
+
+from ._failure import ConfigurationError
+from .errors import PermissionDeniedError
+
+_CONNECT_TIMEOUT = 3.0
+_MAX_IDLE_CONNECTIONS = 32
+
+
+class Unreachable(OSError):
+    """No connection could be made, so nothing was sent."""
+
+
+class Endpoint:
+    """It is safe to use from many threads, and on both sides of a fork."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self._headers = {"Content-Type": "application/json"}
+        self._lock = threading.Lock()
+        self._idle: list[http.client.HTTPConnection] = []
+        self._pid = os.getpid()
+
+    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+        """Returns the reply's status and body."""
+        connection = self._take_idle() or self._open(min(timeout, _CONNECT_TIMEOUT))
+        try:
+            connection.sock.settimeout(timeout)
+            connection.request("POST", path, body, self._headers)
+            response = connection.getresponse()
+            reply = response.read()
+        except BaseException:
+            connection.close()
+            self.close()  # the idle connections have probably met the same fate
+            raise
+        with self._lock:
+            if response.will_close or len(self._idle) >= _MAX_IDLE_CONNECTIONS:
+                connection.close()
+            else:
+                self._idle.append(connection)
+        return response.status, reply
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop().close()
+
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        if self._pid != os.getpid():  # the connections are the parent's
+            self._lock = threading.Lock()
+            self.close()
+            self._pid = os.getpid()
+        with self._lock:
+            return self._idle.pop() if self._idle else None
+
+    def _open(self, timeout: float) -> http.client.HTTPConnection:
+        try:
+            return self._connect(timeout)
+        except OSError as error:
+            raise Unreachable(str(error)) from error
+
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+        raise NotImplementedError
+
+
+class NodeEndpoint(Endpoint):
+    def __init__(self, url: str, tls: ssl.SSLContext, api_key: str | None) -> None:
+        super().__init__(url)
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ConfigurationError(f'{url!r} is not a node\'s URL; give one like "https://host:7401"')
+        self._address = parts.netloc
+        self._tls = tls if parts.scheme == "https" else None
+        # A node without TLS has no use for a key, and a mistyped URL must not reveal one.
+        if api_key and self._tls:
+            self._headers["Authorization"] = f"Bearer {api_key}"
+
+    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+        try:
+            status, reply = super().post(path, body, timeout)
+        except ssl.SSLError as error:  # in TLS 1.3, a node refuses a certificate after the handshake
+            self._raise_if_misconfigured(error)
+            raise
+        if status == 400 and reply.startswith(b"Client sent an HTTP request to an HTTPS server"):
+            raise ConfigurationError(f"{self.name} speaks TLS; use https://{self._address}")
+        return status, reply
+
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+        if self._tls:
+            connection: http.client.HTTPConnection = http.client.HTTPSConnection(self._address, timeout=timeout, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(self._address, timeout=timeout)
+        try:
+            connection.connect()
+        except ssl.SSLError as error:
+            self._raise_if_misconfigured(error)
+            raise
+        return connection
+
+    def _raise_if_misconfigured(self, error: ssl.SSLError) -> None:
+        reason = getattr(error, "reason", None) or ""
+        if isinstance(error, ssl.SSLCertVerificationError):
+            raise ConfigurationError(
+                f"the certificate of {self.name} is not trusted: {error.verify_message}; "
+                "give the cluster's authority.crt as authority or TIDEMARK_AUTHORITY, and use the URL that the node was given"
+            ) from error
+        if reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
+            raise ConfigurationError(f"{self.name} does not speak TLS; use http://{self._address}") from error
+        if "_ALERT_" in reason:
+            raise ConfigurationError(f"{self.name} refused the TLS handshake: {reason}; check the credential") from error
+
+
+class AgentEndpoint(Endpoint):
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
+        path = os.path.join(self.name, "agent.sock") if os.path.isdir(self.name) else self.name
+        connection = http.client.HTTPConnection("agent")
+        connection.sock = socket.socket(socket.AF_UNIX)
+        try:
+            connection.sock.settimeout(timeout)
+            connection.sock.connect(path)
+        except PermissionError as error:
+            connection.close()
+            raise PermissionDeniedError(f"permission_denied: only the agent's user may connect to {path}") from error
+        except OSError:
+            connection.close()
+            raise
+        return connection

@@ -1,0 +1,68 @@
+"""Signs grants. docs/grants.md has the format."""
+
+import base64
+import hmac
+import json
+import re
+import time
+from collections.abc import Mapping, Sequence
+from datetime import timedelta
+
+from ._codec import milliseconds
+from ._failure import ConfigurationError
+from ._tokens import new_token
+
+_KEY_FORM = re.compile(r"tmk1\.([\w-]+)\.([\w-]{43})", re.ASCII)
+
+
+def split_key(api_key: str) -> tuple[str, bytes]:
+    """Returns a key's claims, as they are written, and its secret."""
+    match = _KEY_FORM.fullmatch(api_key)
+    if not match:
+        raise ConfigurationError("that is not an API key; `tidemark api-key create` makes one")
+    return match[1], base64.urlsafe_b64decode(match[2] + "=")
+
+
+def sign_grant(
+    api_key: str,
+    host: str,
+    *,
+    snapshot: str | None = None,
+    namespace: str | None = None,
+    labels: Mapping[str, str] | None = None,
+    host_labels: Sequence[str] = (),
+    valid_for: timedelta = timedelta(days=1),
+    token: str | None = None,
+) -> str:
+    """Lets one host open or create one volume. It makes no call, and the grant does not reveal the key.
+
+    With `snapshot`, which is an ID, the host may read that. With `namespace` it may
+    checkpoint there until `valid_for` has passed. Each checkpoint gets `labels`, and the
+    host may add only those that `host_labels` names. Pass a `token` if you may want to
+    revoke the grant, whose ID is "grant-" and its token.
+    """
+    if not snapshot and not namespace:
+        raise ValueError("a grant needs a snapshot, a namespace or both")
+    if snapshot and ":" in snapshot:
+        raise ValueError(f"a grant needs a snapshot's ID, and {snapshot!r} is a name; Cluster.resolve finds the ID")
+    if not namespace and (labels or host_labels):
+        raise ValueError("a grant has labels only if it has a namespace")
+    if isinstance(host_labels, str):
+        raise TypeError("host_labels is a list of names")
+    fields = {
+        "host": host,
+        "token": token or new_token(),
+        "snapshot": snapshot,
+        "namespace": namespace,
+        "labels": dict(labels or {}),
+        "host_labels": list(host_labels),
+        "deadline_unix_ms": time.time_ns() // 1_000_000 + milliseconds(valid_for) if namespace else None,
+    }
+    text = json.dumps({name: value for name, value in fields.items() if value}, separators=(",", ":"))
+    claims, secret = split_key(api_key)
+    signed = f"tmg1.{claims}.{_base64(text.encode())}"
+    return f"{signed}.{_base64(hmac.digest(secret, signed.encode(), 'sha256'))}"
+
+
+def _base64(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()

@@ -1,0 +1,13 @@
+"""The token that identifies one request across its retries."""
+
+import secrets
+import time
+import uuid
+
+
+def new_token() -> str:
+    """Returns a UUIDv7: the time in milliseconds, the version and variant, and random bits."""
+    milliseconds = time.time_ns() // 1_000_000
+    high = milliseconds << 16 | 0x7000 | secrets.randbits(12)
+    low = 0b10 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=high << 64 | low))

@@ -1,0 +1,116 @@
+"""Repeats a request, unchanged, until its answer is final or its time is up."""
+
+import http.client
+import json
+import math
+import random
+import time
+from collections.abc import Sequence
+
+from . import _codec
+from ._codec import Message
+from ._endpoint import Endpoint, Unreachable
+from ._failure import ConfigurationError, TidemarkError, error_for
+from .errors import OverloadedError, UnavailableError
+
+_FIRST_PAUSE = 0.01
+_LONGEST_PAUSE = 1.0
+# These calls read a whole namespace, so a long silence does not show that their node is stuck.
+_LONG_CALLS = ("/PlanRetention",)
+# Connect gives these codes to errors that leave the outcome open.
+_OPEN_CODES = ("unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown")
+
+
+class Transport:
+    """Calls go to one endpoint for as long as it answers, and then to the next.
+
+    The first try of a call may take `try_timeout`, which doubles whenever it runs
+    out. A call ends early if no connection can be made for `max_absence`.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[Endpoint], timeout: float, try_timeout: float = math.inf, max_absence: float = math.inf
+    ) -> None:
+        self._endpoints = endpoints
+        self._timeout = timeout
+        self._try_timeout = try_timeout
+        self._max_absence = max_absence
+        self._preferred = random.randrange(len(endpoints))
+        self._has_answered = False
+
+    def call(self, procedure: str, request: object, reply: type[Message], timeout: float | None) -> Message:
+        try:
+            body = self._deliver(procedure, request, self._timeout if timeout is None else timeout)
+        except TidemarkError as error:
+            error.token = getattr(request, "token", None) or None
+            raise
+        return _codec.decode(reply, body)
+
+    def close(self) -> None:
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def _deliver(self, procedure: str, request: object, timeout: float) -> bytes:
+        body = _codec.encode(request)
+        last_reached = time.monotonic()
+        deadline = last_reached + timeout
+        try_timeout = math.inf if procedure.endswith(_LONG_CALLS) else self._try_timeout
+        pause = _FIRST_PAUSE
+        at = self._preferred
+        failures: dict[Endpoint, Exception] = {}
+        while True:
+            endpoint = self._endpoints[at]
+            # A socket takes neither zero nor infinity as its timeout.
+            allowed = max(min(try_timeout, deadline - time.monotonic(), 86400), 0.001)
+            try:
+                reply = self._try(endpoint, procedure, body, allowed)
+                self._preferred = at
+                return reply
+            except (UnavailableError, OverloadedError, ConfigurationError, OSError, http.client.HTTPException) as error:
+                failure = error
+            failures[endpoint] = failure
+            self._raise_if_misconfigured(failures)
+            if isinstance(failure, TimeoutError):
+                try_timeout *= 2
+            if not isinstance(failure, Unreachable):
+                last_reached = time.monotonic()
+            at = (at + 1) % len(self._endpoints)
+            self._preferred = at
+            # Another node may do better at once, unless the cluster itself has asked for a pause.
+            if len(failures) == len(self._endpoints) or isinstance(failure, (UnavailableError, OverloadedError)):
+                time.sleep(max(min(random.uniform(pause / 2, pause), deadline - time.monotonic()), 0))
+                pause = min(pause * 1.5, _LONGEST_PAUSE)
+            if time.monotonic() >= min(deadline, last_reached + self._max_absence):
+                reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
+                raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure
+
+    def _try(self, endpoint: Endpoint, procedure: str, body: bytes, timeout: float) -> bytes:
+        status, reply = endpoint.post(procedure, body, timeout)
+        self._has_answered = True
+        if status != 200:
+            raise _refusal(status, reply)
+        return reply
+
+    def _raise_if_misconfigured(self, failures: dict[Endpoint, Exception]) -> None:
+        """One bad node is passed over, and a client that has worked outlasts a botched change of certificates."""
+        mistakes = [failure for failure in failures.values() if isinstance(failure, ConfigurationError)]
+        all_tried = len(failures) == len(self._endpoints)
+        if all_tried and not self._has_answered and 2 * len(mistakes) > len(failures):
+            raise mistakes[0]
+
+
+def _refusal(status: int, body: bytes) -> TidemarkError:
+    try:
+        error = json.loads(body)
+        code = error["code"]
+        message = error.get("message", code)
+    except (ValueError, KeyError, TypeError):  # it is from a proxy, or the node does not serve that call
+        reason = "unavailable" if status >= 500 or status in (408, 429) else "unimplemented"
+        return error_for(reason, f"{reason}: HTTP {status}: {body[:200].decode(errors='replace').strip()}")
+    if any(detail.get("type") == "tidemark.v1.ErrorDetail" for detail in error.get("details", [])):
+        return error_for(message.partition(":")[0], message)
+    if code in _OPEN_CODES:
+        return error_for("unavailable", message)
+    if code == "resource_exhausted":  # with no reason, it means that the request is too large
+        return error_for("invalid_argument", message)
+    return error_for(code, message)

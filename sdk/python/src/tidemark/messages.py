@@ -1,0 +1,1052 @@
+# Code generated from api/ by `make generate`. DO NOT EDIT.
+"""The messages of the API. A field that may be absent is None when it is."""
+
+from __future__ import annotations
+
+import builtins
+from dataclasses import dataclass, field
+from typing import Literal
+
+LayerState = Literal["LAYER_STATE_UNSPECIFIED", "LAYER_STATE_OPEN", "LAYER_STATE_SEALED", "LAYER_STATE_CONDEMNED", "LAYER_STATE_DELETED"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Actor:
+    """Who did something. On a cluster with no credentials, only `holder` is known."""
+    credential: str = ""
+    """the ID of a certificate or of an API key"""
+    name: str = ""
+    """the name in that credential"""
+    holder: str = ""
+    """only for a publish"""
+    granted_by: str = ""
+    """the ID of the API key whose grant allowed a host's publish"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AddLayersRequest:
+    """Stacks open layers on `parent`, in order, and grants a hold on the last of them."""
+    token: str = ""
+    holder: str = ""
+    parent: str = ""
+    """empty starts a new chain"""
+    layers: list[LayerSpec] = field(default_factory=list)
+    presign: bool = False
+    """as in PinRequest; only open layers under an unreleased hold get a URL"""
+    hold: str = ""
+    """To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
+    makes a hold, even if the catalog has lost the first one, which it reports as released."""
+    namespace: str = ""
+    """which pays for the layers until they are deleted; empty means "default" """
+    grant: str = ""
+    """as in PinRequest; one that names no snapshot, to start a new chain"""
+    cited_holds: list[str] = field(default_factory=list)
+    """as in PinRequest"""
+    caller: Caller | None = None
+    """set by nodes"""
+    encryption_key: builtins.bytes = b""
+    """The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
+    keeps it. It is not part of the request's identity."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AddLayersResponse:
+    hold: Hold | None = None
+    layers: list[Layer] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ApiKey:
+    """What an API key may do. It is not secret."""
+    id: str = ""
+    name: str = ""
+    """for people; several keys may have the same"""
+    read: list[str] = field(default_factory=list)
+    """Namespaces. One that ends in "*" stands for all that begin with the rest."""
+    write: list[str] = field(default_factory=list)
+    """these can be read too"""
+    signs_grants: bool = False
+    """within those namespaces"""
+    admin: bool = False
+    """it may do all that an admin's certificate may"""
+    expires_unix_ms: int = 0
+    """when it is created, 0 means in a year"""
+    revoked: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Caller:
+    """Who is calling. The first node that a request reaches fills this in for the others, and
+    discards whatever a client has put there."""
+    credential: str = ""
+    """the ID of a certificate or of an API key"""
+    name: str = ""
+    role: str = ""
+    """"host", "user" or "admin" """
+    read: list[str] = field(default_factory=list)
+    """A user's namespaces. One that ends in "*" stands for all that begin with the rest."""
+    write: list[str] = field(default_factory=list)
+    """these can be read too"""
+    signs_grants: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class CheckpointVolumeRequest:
+    """Publishes a volume's files as they are at one instant during the call. The reply comes when the
+    snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes."""
+    name: str = ""
+    token: str = ""
+    """Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
+    the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot."""
+    namespace: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
+    last: bool = False
+    """the volume is about to leave this host, so merge first if its chain needs it"""
+    ttl_ms: int = 0
+    """the snapshot expires after this long; 0 is never"""
+    firecracker: Firecracker | None = None
+    qemu: Qemu | None = None
+    no_vm: NoVm | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class CheckpointVolumeResponse:
+    snapshot: Snapshot | None = None
+    pause_us: int = 0
+    """how long the VM was paused by this call"""
+    dirty_memory_bytes: int = 0
+    """how much of QEMU's memory was copied during that pause"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CloseVolumeRequest:
+    """Drops a volume, with all that was written since its last checkpoint, and releases its holds.
+    A process that has its memory file open or mapped can go on reading that file. Closing a name
+    that is not open succeeds."""
+    name: str = ""
+    id: int = 0
+    """if set, a volume with another ID is left alone, so a late repeat is harmless"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CloseVolumeResponse:
+    was_open: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class CreateApiKeyRequest:
+    """Each call makes another key. The cluster keeps no copy of the secret."""
+    key: ApiKey | None = None
+    """without `id`"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CreateApiKeyResponse:
+    key: ApiKey | None = None
+    secret: str = ""
+    """send it as "Authorization: Bearer SECRET" """
+
+
+@dataclass(frozen=True, kw_only=True)
+class CreateVolumeRequest:
+    """Like OpenVolume, for files that are full of zeros."""
+    name: str = ""
+    files: dict[str, int] = field(default_factory=dict)
+    """their sizes, by name"""
+    memory: str | None = None
+    grant: str = ""
+    """one that names a namespace, and no snapshot"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CreateVolumeResponse:
+    volume: Volume | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeleteSnapshotRequest:
+    """Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
+    those holds stay in force. It is refused while the snapshot has a name."""
+    snapshot: str = ""
+    replaced_by: str = ""
+    """the ID of a copy that takes its place, as in a squash"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeleteSnapshotResponse:
+    replaced_by: str = ""
+    """as given by the request that deleted it, which may be an earlier one"""
+    unknown: bool = False
+    """it never existed or is forgotten, so nobody knows what replaced it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Denial:
+    """It stands for all calls of one kind that one caller was denied within a few seconds."""
+    unix_ms: int = 0
+    """of the first"""
+    who: Actor | None = None
+    """with no valid credential, only `name` is set, to the caller's address"""
+    call: str = ""
+    why: str = ""
+    """the error of the first"""
+    count: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class ExtendVolumeRequest:
+    """Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
+    and the namespace that the volume has been writing to."""
+    name: str = ""
+    grant: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ExtendVolumeResponse:
+    volume: Volume | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class FenceHostRequest:
+    """The caller attests that this holder can no longer run its VMs. After the reply, every new
+    request by the holder is refused, and all its holds are released or soon will be."""
+    holder: str = ""
+    reason: str = ""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class FenceHostResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class Firecracker:
+    """A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on."""
+    socket: str = ""
+    """the absolute path of its API socket"""
+    directory: str = ""
+    """where it sees the volume's files; by default, the volume's path"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetAgentStatusRequest:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetAgentStatusResponse:
+    version: str = ""
+    holder: str = ""
+    """empty until the agent has first reached the catalog"""
+    mount: str = ""
+    server_pid: int = 0
+    """the process that serves the files, and is replaced if it dies"""
+    volumes: int = 0
+    resident_bytes: int = 0
+    """the server's memory"""
+    lacks: list[str] = field(default_factory=list)
+    """what this kernel cannot do, and what follows from that"""
+    problems: list[Problem] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetCallerRequest:
+    """Tells any caller who the node takes it for."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetCallerResponse:
+    caller: Caller | None = None
+    grants: bool = False
+    """hosts need grants on this cluster"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetHoldRequest:
+    """Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+    If the hold's shard does not answer, any node signs URLs for a proof up to a week old."""
+    hold: str = ""
+    proof: builtins.bytes = b""
+    """optional: from the latest renewal"""
+    count_shared: bool = False
+    """asks for `shared_layers`, which costs the node some reads"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetHoldResponse:
+    hold: Hold | None = None
+    """without `holder`; only `id` and `released`, if it is released or unconfirmed"""
+    chain: list[Layer] = field(default_factory=list)
+    """root first; only `id` and `transfer`, if it is unconfirmed"""
+    renewal: Renewal | None = None
+    unconfirmed: bool = False
+    """the answer rests on the proof, so the hold may have ended since"""
+    shared_layers: int = 0
+    """How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
+    two layers do not count. It is a hint for merging, and may be too high or out of date."""
+    encryption_key: builtins.bytes = b""
+    """as in PinResponse; never if it is unconfirmed"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetLayerRequest:
+    layer: str = ""
+    cited_holds: list[str] = field(default_factory=list)
+    """as in PinRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetLayerResponse:
+    layer: Layer | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetNameRequest:
+    """It protects nothing. If a Pin then finds the snapshot gone, the name has moved: ask again."""
+    name: str = ""
+    cited_holds: list[str] = field(default_factory=list)
+    """as in PinRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetNameResponse:
+    snapshot: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetNamespaceRequest:
+    """A namespace that was never used has a usage of zero."""
+    namespace: str = ""
+    fresh: bool = False
+    """has every shard report first, and fails if one cannot; only for admins"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetNamespaceResponse:
+    namespace: Namespace | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetQuotaRequest:
+    """Only for admins. A user reads their limits with GetNamespace."""
+    scope: QuotaScope | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetQuotaResponse:
+    own: Quota | None = None
+    """as it was set"""
+    in_force: Quota | None = None
+    """with the defaults filled in; an absent limit is no limit"""
+    usage: Usage | None = None
+    """absent for a default"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetSnapshotRequest:
+    snapshot: str = ""
+    cited_holds: list[str] = field(default_factory=list)
+    """as in PinRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetSnapshotResponse:
+    snapshot: Snapshot | None = None
+    chain: list[Layer] = field(default_factory=list)
+    """whole, from one consistent view; it protects nothing"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetTopologyRequest:
+    """Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
+    the header Tidemark-Leader, with the URL of the node that answered."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetTopologyResponse:
+    repository: str = ""
+    nodes: list[str] = field(default_factory=list)
+    """URLs"""
+    leaders: list[str] = field(default_factory=list)
+    """a URL for each shard, in order; empty while unknown"""
+    now_unix_ms: int = 0
+    """the clock of the node that answered"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class HeartbeatRequest:
+    """Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
+    Only a suspect is ever given to the fence agent."""
+    holder: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class HeartbeatResponse:
+    interval_ms: int = 0
+    """when to send the next"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Hold:
+    id: str = ""
+    holder: str = ""
+    layer: str = ""
+    token: str = ""
+    released: bool = False
+    """a retry that comes after the release says so; it never holds again"""
+    terms: Terms | None = None
+    """absent unless it comes from a grant"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Holder:
+    id: str = ""
+    host: str = ""
+    boot_id: str = ""
+    fenced: bool = False
+    fence_reason: str = ""
+    """the caller's words, or the fence agent's evidence"""
+    fenced_unix_ms: int = 0
+    watched: bool = False
+    """it has sent a heartbeat, and is not fenced"""
+    unheard_ms: int = 0
+    """since its last heartbeat, or since shard 0 changed its leader"""
+    suspect: bool = False
+    """it has missed its heartbeats; it keeps its holds and is served as before"""
+    suspect_since_unix_ms: int = 0
+    not_fenced_because: str = ""
+    """what came of the fence agent's last turn"""
+    fenced_by: Actor | None = None
+    """absent if the fence agent did it, or the cluster has no credentials"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Layer:
+    id: str = ""
+    parent: str = ""
+    """empty for a root"""
+    spec: LayerSpec | None = None
+    state: LayerState = "LAYER_STATE_UNSPECIFIED"
+    key: str = ""
+    """the object's key in the bucket; later parts have it with ".001", ".002" and so on"""
+    transfer: Transfer | None = None
+    """only when the request set `presign`"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class LayerSpec:
+    """What a layer is, fixed before its bytes are uploaded."""
+    kind: str = ""
+    """"memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
+    and a check of its key; see docs/encryption.md."""
+    size: int = 0
+    """of the stored bytes"""
+    sha256: str = ""
+    """of the stored bytes, in hex; with parts, of their SHA-256s end to end"""
+    part_size: int = 0
+    """Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
+    power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
+    at most 32 parts, or 512 of 4 GiB."""
+    part_sha256: list[str] = field(default_factory=list)
+    """in hex, one for each part; in requests only"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListApiKeysRequest:
+    page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListApiKeysResponse:
+    keys: list[ApiKey] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListDenialsRequest:
+    """The calls that this node has denied, oldest first. Ask every node for the whole record."""
+    since_unix_ms: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListDenialsResponse:
+    denials: list[Denial] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListHoldersRequest:
+    """How a rebooted host finds its earlier lives."""
+    host: str = ""
+    """if it ends in a slash, all hosts that start with it, such as "web-17/cli" """
+    page_size: int = 0
+    page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListHoldersResponse:
+    holders: list[Holder] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListHoldsRequest:
+    holder: str = ""
+    page_size: int = 0
+    page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListHoldsResponse:
+    holds: list[Hold] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListNamesRequest:
+    prefix: str = ""
+    snapshot: str = ""
+    """only the names of this one"""
+    page_size: int = 0
+    page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListNamesResponse:
+    names: list[Name] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListNamespacesRequest:
+    """Lists namespaces in the order of their names. A user is shown only their own."""
+    prefix: str = ""
+    page_size: int = 0
+    page_token: str = ""
+    namespaces: list[str] = field(default_factory=list)
+    """only these, and even if they use nothing"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListNamespacesResponse:
+    namespaces: list[Namespace] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListRevokedRequest:
+    """What this node refuses now."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListRevokedResponse:
+    credentials: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListSnapshotsRequest:
+    namespace: str = ""
+    page_size: int = 0
+    page_token: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
+    """only snapshots that have all of these"""
+    sizes: bool = False
+    """it costs a few more reads for each"""
+    with_missing: bool = False
+    """also list the snapshots that are `missing`"""
+    only_if_intact: bool = False
+    """For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
+    while one has an alarm for a layer, since it could then show snapshots that cannot be restored."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListSnapshotsResponse:
+    snapshots: list[Snapshot] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListVolumesRequest:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListVolumesResponse:
+    volumes: list[Volume] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Name:
+    """A name, such as "python:latest" or "team/app:1.2", always points to a snapshot that is not
+    deleted. Names belong to the whole repository, not to a namespace."""
+    name: str = ""
+    snapshot: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Namespace:
+    name: str = ""
+    usage: Usage | None = None
+    quota: Quota | None = None
+    """the limits in force, with the defaults filled in; an absent one is no limit"""
+    retention: RetentionRule | None = None
+    """absent if it has none"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class NoVm:
+    """Leaves the saved VM out, so that the snapshot is one to boot from."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class OpenVolumeRequest:
+    """Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
+    If the name is open from a request with the same fields, the reply is that volume as it is
+    now. If it is open from another, the error is `already_exists`."""
+    name: str = ""
+    snapshot: str = ""
+    """an ID or a name"""
+    memory: str | None = None
+    """The file that a VM will map as its memory. It is read-only, and `NAME.diff` beside it takes
+    the changes. By default it is the file called "memory", if there is one. With "", every file
+    is plainly writable."""
+    vmm: str = ""
+    """A snapshot of a VM is refused with `does_not_fit` if this host's CPU lacks something that the
+    VM had. If the VMM is given here, as in "firecracker/1.15.0", its release must match too."""
+    force: bool = False
+    """open it even if it does not fit"""
+    grant: str = ""
+    """Where hosts need grants, give one of these two; see docs/grants.md.
+    it names the snapshot, so `snapshot` may be left out"""
+    fork_of: str = ""
+    """an open volume whose chain has the snapshot, and whose terms this one inherits"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class OpenVolumeResponse:
+    volume: Volume | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class PackedChain:
+    """A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it."""
+    repository: str = ""
+    shards: list[int] = field(default_factory=list)
+    serials: list[int] = field(default_factory=list)
+    """each as its difference from the one before"""
+    kind_names: list[str] = field(default_factory=list)
+    kinds: list[int] = field(default_factory=list)
+    """places in kind_names"""
+    sizes: list[int] = field(default_factory=list)
+    sha256s: builtins.bytes = b""
+    """32 bytes each"""
+    part_sizes: list[int] = field(default_factory=list)
+    """empty if no layer is in parts"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PackedURLs:
+    """The URLs of a chain in a tenth of the bytes, root first, and one for each part of a layer.
+    An object's URL is a prefix, its key, a query, and its signature in hex. The Go SDK unpacks them."""
+    prefixes: list[str] = field(default_factory=list)
+    queries: list[str] = field(default_factory=list)
+    """one for each prefix"""
+    places: list[int] = field(default_factory=list)
+    """of each object's prefix and query"""
+    signatures: builtins.bytes = b""
+    """32 bytes each"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PinRequest:
+    token: str = ""
+    holder: str = ""
+    snapshot: str | None = None
+    layer: str | None = None
+    presign: bool = False
+    """send URLs and a renewal too; it is not part of the request's identity"""
+    pack_urls: bool = False
+    """likewise; the node may send packed_urls in place of each layer's transfer"""
+    packed: bool = False
+    """likewise; unless it sends transfers, the node may send packed_chain in place of chain"""
+    grant: str = ""
+    """A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+    identity, and a retry needs neither. A grant names this request's token and snapshot."""
+    cited_holds: list[str] = field(default_factory=list)
+    """Up to three live holds of the caller's, which together have the layers that the request names.
+    A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot."""
+    caller: Caller | None = None
+    """set by nodes"""
+    encryption_key: builtins.bytes = b""
+    """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
+    as its head. It is not part of the request's identity."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PinResponse:
+    hold: Hold | None = None
+    chain: list[Layer] = field(default_factory=list)
+    """root first; empty if the hold is released"""
+    renewal: Renewal | None = None
+    """only with URLs"""
+    packed_urls: PackedURLs | None = None
+    packed_chain: PackedChain | None = None
+    encryption_key: builtins.bytes = b""
+    """of the last layer, if that is encrypted; it opens the whole chain"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlanRetentionRequest:
+    """A dry run. It says what a rule and the snapshots' own expiries would delete now, and changes nothing."""
+    namespace: str = ""
+    rule: RetentionRule | None = None
+    """absent means the namespace's present rule, if it has one"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlanRetentionResponse:
+    examined: int = 0
+    """snapshots of the namespace"""
+    by_rule: int = 0
+    """how many the rule would delete"""
+    by_expiry: int = 0
+    """how many have expired, and would be deleted"""
+    named: int = 0
+    """how many more are spared only because they have a name"""
+    snapshots: list[Snapshot] = field(default_factory=list)
+    """the newest 1,000 of those that would be deleted, newest first"""
+    incomplete: bool = False
+    """it ran out of time, so more would be deleted than it says"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PrepareQemuRequest:
+    """Says how to start QEMU on a volume, and lets checkpoints of the volume find that QEMU.
+    `tidemark volume qemu` calls this. It refuses to resume a VM that another release of QEMU has
+    saved, or whose volume has changed since it was opened."""
+    name: str = ""
+    version: str = ""
+    """QEMU's, such as "7.2.22" """
+    force: bool = False
+    """resume it even if another release has saved it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PrepareQemuResponse:
+    memory: str = ""
+    """the path of the file to map, with share=off"""
+    memory_bytes: int = 0
+    socket: str = ""
+    """the path at which QEMU is to serve QMP"""
+    state: str = ""
+    """the path of the stream for -incoming, or empty if the VM is to boot"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Problem:
+    """Something that an operator should know about. docs/monitoring.md lists the kinds."""
+    kind: str = ""
+    what: str = ""
+    advice: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PublishRequest:
+    token: str = ""
+    holder: str = ""
+    head: str = ""
+    namespace: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
+    follows: str = ""
+    """A snapshot is always younger than those of its ancestors. This names one more snapshot
+    to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+    Set it when a checkpoint does not descend from the one before, as after a merge."""
+    copy_of: str = ""
+    """The ID of a snapshot that has the same content, namespace and labels. The new one keeps
+    its age. If it has been deleted, the request is refused with snapshot_deleted."""
+    ttl_ms: int = 0
+    """the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original."""
+    cited_holds: list[str] = field(default_factory=list)
+    """As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms."""
+    caller: Caller | None = None
+    """set by nodes"""
+    encryption_key: builtins.bytes = b""
+    """of `head`, as in PinRequest; the snapshot keeps it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PublishResponse:
+    snapshot: Snapshot | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Qemu:
+    """A running QEMU that maps the volume's memory file with share=off."""
+    socket: str = ""
+    """the absolute path of a QMP socket that no other program keeps open"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Quota:
+    """Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
+    A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
+    deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact."""
+    bytes: int | None = None
+    """on stored_bytes and open_upload_bytes together"""
+    snapshots: int | None = None
+    """only for a namespace"""
+    names: int | None = None
+    """only for a namespace"""
+    open_uploads: int | None = None
+    holders: int | None = None
+    """only for a host"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class QuotaScope:
+    """Whom a quota is for. Set exactly one field."""
+    namespace: str | None = None
+    host: str | None = None
+    """a machine, such as "web-17", together with its parts, such as "web-17/cli" """
+    namespace_default: bool | None = None
+    """for each namespace that has no such limit of its own"""
+    host_default: bool | None = None
+    """likewise for each host"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RegisterHostRequest:
+    """A holder is one life of one host. The same host and boot_id give the same holder, so an
+    agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody."""
+    host: str = ""
+    boot_id: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RegisterHostResponse:
+    holder: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReleaseRequest:
+    """Idempotent: releasing a released or forgotten hold succeeds."""
+    hold: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReleaseResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class Renewal:
+    """When and how to get the next URLs for a hold, with GetHold."""
+    after_ms: int = 0
+    """long before these URLs expire"""
+    proof: builtins.bytes = b""
+    """signed evidence of the hold; keep it as secret as the URLs"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RetentionRule:
+    """Which snapshots of a namespace the cluster deletes by itself. A snapshot goes only if it is
+    older than `older_than_ms` and also not among the newest `keep_last`. Set at least one of the two.
+    A rule spares named snapshots, and ignores those that have an expiry of their own."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """only snapshots that have all of these"""
+    older_than_ms: int = 0
+    keep_last: int = 0
+    """snapshots of the same age, such as one and its squashed copy, count as one"""
+    per_label: str = ""
+    """The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
+    and snapshots without that label are left alone."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RevokeRequest:
+    """Idempotent, and for ever. After the reply this node refuses the credential, and every other
+    does once it has next listed the bucket. It fences nobody, and releases no hold."""
+    credential: str = ""
+    """The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
+    "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class RevokeResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SealRequest:
+    """Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
+    Idempotent. Publish does this by itself."""
+    layer: str = ""
+    cited_holds: list[str] = field(default_factory=list)
+    """as in PinRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SealResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetExpiryRequest:
+    """Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name."""
+    token: str = ""
+    snapshot: str = ""
+    ttl_ms: int = 0
+    """from now; 0 removes the expiry"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetExpiryResponse:
+    snapshot: Snapshot | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetNameRequest:
+    """Makes, moves or removes a name, atomically."""
+    token: str = ""
+    name: str = ""
+    snapshot: str = ""
+    """empty removes the name"""
+    expected: str | None = None
+    """if present, what it must point to now; empty means nothing"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetNameResponse:
+    previous: str = ""
+    """empty if there was no such name"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetQuotaRequest:
+    """Replaces a quota. An empty one inherits everything again. Lowering a limit deletes nothing.
+    Only for admins."""
+    token: str = ""
+    scope: QuotaScope | None = None
+    quota: Quota | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetQuotaResponse:
+    pending_shards: list[int] = field(default_factory=list)
+    """these did not answer, and get the quota when they are back"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetRetentionRequest:
+    """Replaces or removes a namespace's rule. After the reply, nothing more is deleted under the
+    earlier rule. While a shard is down the call fails with `unavailable`, although it is recorded."""
+    token: str = ""
+    namespace: str = ""
+    rule: RetentionRule | None = None
+    """absent removes the rule"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetRetentionResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class Snapshot:
+    id: str = ""
+    head: str = ""
+    namespace: str = ""
+    """empty means "default" """
+    labels: dict[str, str] = field(default_factory=dict)
+    deleted: bool = False
+    """a retry that comes after the deletion says so; it never publishes again"""
+    created_unix_ms: int = 0
+    """decided by the catalog; see `follows` and `copy_of` in PublishRequest"""
+    size: int = 0
+    """of the whole chain, shared layers too; only in a listing with `sizes`"""
+    depth: int = 0
+    """the number of layers, likewise"""
+    missing: bool = False
+    """a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned"""
+    expires_unix_ms: int = 0
+    """the cluster deletes it after this time, unless it has a name; 0 is never"""
+    latest_created_unix_ms: int = 0
+    """Set only if the clocks disagreed when it was published: the latest time at which that may
+    have been. Retention counts its age from this."""
+    published_by: Actor | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Terms:
+    """What a host may do on the strength of a hold. They come from a grant; see docs/grants.md."""
+    key: str = ""
+    """the ID of the API key that signed the grant"""
+    token: str = ""
+    """the grant's"""
+    snapshot: str = ""
+    """the one that the grant named, if any"""
+    namespace: str = ""
+    """where the host may write; empty if it may only read"""
+    labels: dict[str, str] = field(default_factory=dict)
+    """every snapshot that it publishes gets these"""
+    host_labels: list[str] = field(default_factory=list)
+    """the names of further labels, whose values the host may choose"""
+    deadline_unix_ms: int = 0
+    """for writing"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Transfer:
+    """A presigned PUT (from AddLayers) or GET (from Pin), for callers with no store credentials."""
+    url: str = ""
+    headers: dict[str, str] = field(default_factory=dict)
+    parts: list[Transfer] = field(default_factory=list)
+    """A layer in parts has one request here for each part, in order, and no `url` of its own."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Usage:
+    """What a namespace or a host uses. Shards report it every second, so it can be that much behind."""
+    stored_bytes: int = 0
+    """The layers that the namespace added, from their sealing until their deletion from the
+    bucket, even while only other namespaces' snapshots keep them."""
+    snapshots: int = 0
+    names: int = 0
+    """"team/app:1" belongs to "team", and a name with no slash to "default" """
+    open_uploads: int = 0
+    """Layers that are not sealed. An abandoned one counts until its URLs have expired."""
+    open_upload_bytes: int = 0
+    """their declared sizes"""
+    holders: int = 0
+    """of a host; a fenced one counts for one more hour"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Volume:
+    """A volume is a directory of files that start as a snapshot's, and can be written."""
+    name: str = ""
+    id: int = 0
+    """differs from that of any earlier volume with this name"""
+    path: str = ""
+    """its directory in the agent's mount"""
+    snapshot: str = ""
+    """its latest checkpoint, or else the snapshot that it was opened from"""
+    files: dict[str, int] = field(default_factory=dict)
+    """their sizes, by name"""
+    memory: str = ""
+    """the file that is read-only and shared by forks, if there is one"""
+    depth: int = 0
+    """the number of layers in its chain"""
+    dirty_bytes: int = 0
+    """written, and in no checkpoint yet"""
+    stored_bytes: int = 0
+    """the size of its chain in the bucket"""
+    visible_bytes: int = 0
+    """the part of that which can still be read"""
+    error: str = ""
+    """why it cannot be used, if it cannot"""
+    terms: Terms | None = None
+    """under which it is checkpointed, if it has a grant"""

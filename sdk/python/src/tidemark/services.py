@@ -1,0 +1,145 @@
+# Code generated from api/ by `make generate`. DO NOT EDIT.
+"""Every call of the API, with retries but with tokens left to the caller."""
+
+from . import messages
+from ._transport import Transport
+
+
+class AccessService:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def revoke(self, request: messages.RevokeRequest, *, timeout: float | None = None) -> messages.RevokeResponse:
+        return self._transport.call("/tidemark.v1.AccessService/Revoke", request, messages.RevokeResponse, timeout)
+
+    def list_revoked(self, request: messages.ListRevokedRequest, *, timeout: float | None = None) -> messages.ListRevokedResponse:
+        return self._transport.call("/tidemark.v1.AccessService/ListRevoked", request, messages.ListRevokedResponse, timeout)
+
+    def create_api_key(self, request: messages.CreateApiKeyRequest, *, timeout: float | None = None) -> messages.CreateApiKeyResponse:
+        return self._transport.call("/tidemark.v1.AccessService/CreateApiKey", request, messages.CreateApiKeyResponse, timeout)
+
+    def list_api_keys(self, request: messages.ListApiKeysRequest, *, timeout: float | None = None) -> messages.ListApiKeysResponse:
+        return self._transport.call("/tidemark.v1.AccessService/ListApiKeys", request, messages.ListApiKeysResponse, timeout)
+
+    def get_caller(self, request: messages.GetCallerRequest, *, timeout: float | None = None) -> messages.GetCallerResponse:
+        return self._transport.call("/tidemark.v1.AccessService/GetCaller", request, messages.GetCallerResponse, timeout)
+
+    def list_denials(self, request: messages.ListDenialsRequest, *, timeout: float | None = None) -> messages.ListDenialsResponse:
+        return self._transport.call("/tidemark.v1.AccessService/ListDenials", request, messages.ListDenialsResponse, timeout)
+
+
+class AgentService:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def open_volume(self, request: messages.OpenVolumeRequest, *, timeout: float | None = None) -> messages.OpenVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/OpenVolume", request, messages.OpenVolumeResponse, timeout)
+
+    def create_volume(self, request: messages.CreateVolumeRequest, *, timeout: float | None = None) -> messages.CreateVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/CreateVolume", request, messages.CreateVolumeResponse, timeout)
+
+    def extend_volume(self, request: messages.ExtendVolumeRequest, *, timeout: float | None = None) -> messages.ExtendVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/ExtendVolume", request, messages.ExtendVolumeResponse, timeout)
+
+    def prepare_qemu(self, request: messages.PrepareQemuRequest, *, timeout: float | None = None) -> messages.PrepareQemuResponse:
+        return self._transport.call("/tidemark.v1.AgentService/PrepareQemu", request, messages.PrepareQemuResponse, timeout)
+
+    def checkpoint_volume(self, request: messages.CheckpointVolumeRequest, *, timeout: float | None = None) -> messages.CheckpointVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, messages.CheckpointVolumeResponse, timeout)
+
+    def close_volume(self, request: messages.CloseVolumeRequest, *, timeout: float | None = None) -> messages.CloseVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/CloseVolume", request, messages.CloseVolumeResponse, timeout)
+
+    def list_volumes(self, request: messages.ListVolumesRequest, *, timeout: float | None = None) -> messages.ListVolumesResponse:
+        return self._transport.call("/tidemark.v1.AgentService/ListVolumes", request, messages.ListVolumesResponse, timeout)
+
+    def get_agent_status(self, request: messages.GetAgentStatusRequest, *, timeout: float | None = None) -> messages.GetAgentStatusResponse:
+        return self._transport.call("/tidemark.v1.AgentService/GetAgentStatus", request, messages.GetAgentStatusResponse, timeout)
+
+
+class RepositoryService:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def register_host(self, request: messages.RegisterHostRequest, *, timeout: float | None = None) -> messages.RegisterHostResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/RegisterHost", request, messages.RegisterHostResponse, timeout)
+
+    def list_holders(self, request: messages.ListHoldersRequest, *, timeout: float | None = None) -> messages.ListHoldersResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ListHolders", request, messages.ListHoldersResponse, timeout)
+
+    def heartbeat(self, request: messages.HeartbeatRequest, *, timeout: float | None = None) -> messages.HeartbeatResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/Heartbeat", request, messages.HeartbeatResponse, timeout)
+
+    def fence_host(self, request: messages.FenceHostRequest, *, timeout: float | None = None) -> messages.FenceHostResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/FenceHost", request, messages.FenceHostResponse, timeout)
+
+    def pin(self, request: messages.PinRequest, *, timeout: float | None = None) -> messages.PinResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/Pin", request, messages.PinResponse, timeout)
+
+    def get_hold(self, request: messages.GetHoldRequest, *, timeout: float | None = None) -> messages.GetHoldResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/GetHold", request, messages.GetHoldResponse, timeout)
+
+    def release(self, request: messages.ReleaseRequest, *, timeout: float | None = None) -> messages.ReleaseResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/Release", request, messages.ReleaseResponse, timeout)
+
+    def list_holds(self, request: messages.ListHoldsRequest, *, timeout: float | None = None) -> messages.ListHoldsResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ListHolds", request, messages.ListHoldsResponse, timeout)
+
+    def add_layers(self, request: messages.AddLayersRequest, *, timeout: float | None = None) -> messages.AddLayersResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/AddLayers", request, messages.AddLayersResponse, timeout)
+
+    def seal(self, request: messages.SealRequest, *, timeout: float | None = None) -> messages.SealResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/Seal", request, messages.SealResponse, timeout)
+
+    def get_layer(self, request: messages.GetLayerRequest, *, timeout: float | None = None) -> messages.GetLayerResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/GetLayer", request, messages.GetLayerResponse, timeout)
+
+    def publish(self, request: messages.PublishRequest, *, timeout: float | None = None) -> messages.PublishResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/Publish", request, messages.PublishResponse, timeout)
+
+    def delete_snapshot(self, request: messages.DeleteSnapshotRequest, *, timeout: float | None = None) -> messages.DeleteSnapshotResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/DeleteSnapshot", request, messages.DeleteSnapshotResponse, timeout)
+
+    def get_snapshot(self, request: messages.GetSnapshotRequest, *, timeout: float | None = None) -> messages.GetSnapshotResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/GetSnapshot", request, messages.GetSnapshotResponse, timeout)
+
+    def list_snapshots(self, request: messages.ListSnapshotsRequest, *, timeout: float | None = None) -> messages.ListSnapshotsResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ListSnapshots", request, messages.ListSnapshotsResponse, timeout)
+
+    def set_name(self, request: messages.SetNameRequest, *, timeout: float | None = None) -> messages.SetNameResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/SetName", request, messages.SetNameResponse, timeout)
+
+    def get_name(self, request: messages.GetNameRequest, *, timeout: float | None = None) -> messages.GetNameResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/GetName", request, messages.GetNameResponse, timeout)
+
+    def list_names(self, request: messages.ListNamesRequest, *, timeout: float | None = None) -> messages.ListNamesResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ListNames", request, messages.ListNamesResponse, timeout)
+
+    def get_topology(self, request: messages.GetTopologyRequest, *, timeout: float | None = None) -> messages.GetTopologyResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/GetTopology", request, messages.GetTopologyResponse, timeout)
+
+
+class TenantService:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def list_namespaces(self, request: messages.ListNamespacesRequest, *, timeout: float | None = None) -> messages.ListNamespacesResponse:
+        return self._transport.call("/tidemark.v1.TenantService/ListNamespaces", request, messages.ListNamespacesResponse, timeout)
+
+    def get_namespace(self, request: messages.GetNamespaceRequest, *, timeout: float | None = None) -> messages.GetNamespaceResponse:
+        return self._transport.call("/tidemark.v1.TenantService/GetNamespace", request, messages.GetNamespaceResponse, timeout)
+
+    def get_quota(self, request: messages.GetQuotaRequest, *, timeout: float | None = None) -> messages.GetQuotaResponse:
+        return self._transport.call("/tidemark.v1.TenantService/GetQuota", request, messages.GetQuotaResponse, timeout)
+
+    def set_quota(self, request: messages.SetQuotaRequest, *, timeout: float | None = None) -> messages.SetQuotaResponse:
+        return self._transport.call("/tidemark.v1.TenantService/SetQuota", request, messages.SetQuotaResponse, timeout)
+
+    def set_retention(self, request: messages.SetRetentionRequest, *, timeout: float | None = None) -> messages.SetRetentionResponse:
+        return self._transport.call("/tidemark.v1.TenantService/SetRetention", request, messages.SetRetentionResponse, timeout)
+
+    def plan_retention(self, request: messages.PlanRetentionRequest, *, timeout: float | None = None) -> messages.PlanRetentionResponse:
+        return self._transport.call("/tidemark.v1.TenantService/PlanRetention", request, messages.PlanRetentionResponse, timeout)
+
+    def set_expiry(self, request: messages.SetExpiryRequest, *, timeout: float | None = None) -> messages.SetExpiryResponse:
+        return self._transport.call("/tidemark.v1.TenantService/SetExpiry", request, messages.SetExpiryResponse, timeout)

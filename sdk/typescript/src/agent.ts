@@ -1,0 +1,111 @@
+// The volumes of this host's agent.
+
+import { join } from "node:path";
+
+import { type Init, milliseconds, present } from "./codec.js";
+import { AgentEndpoint } from "./endpoint.js";
+import { ConfigurationError } from "./errors.js";
+import type * as messages from "./messages.js";
+import { AgentService } from "./services.js";
+import { newToken } from "./tokens.js";
+import { type CallOptions, type TokenOptions, Transport } from "./transport.js";
+
+export interface AgentOptions {
+  /** The agent's socket or its state directory. The default is in TIDEMARK_AGENT. */
+  socket?: string;
+  /** How long a call may take. The default is 10 minutes. */
+  timeoutMs?: number;
+}
+
+export type CreateVolumeOptions = CallOptions & Init<Omit<messages.CreateVolumeRequest, "name">>;
+export type OpenVolumeOptions = CallOptions & Init<Omit<messages.OpenVolumeRequest, "name">>;
+export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "token">>;
+
+// A restart takes much less, so after this time the agent is not running.
+const maxAbsenceMs = 10_000;
+
+/** A client of `tidemark agent`. Each call is repeated while the agent restarts. */
+export class Agent {
+  readonly service: AgentService;
+  readonly #transport: Transport;
+
+  constructor({ socket = process.env.TIDEMARK_AGENT, timeoutMs = 600_000 }: AgentOptions = {}) {
+    if (!socket) throw new ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT");
+    this.#transport = new Transport([new AgentEndpoint(socket)], { timeoutMs, tryTimeoutMs: Infinity, maxAbsenceMs });
+    this.service = new AgentService(this.#transport);
+  }
+
+  /** Closes the connections, which is optional. Volumes stay open. */
+  close(): void {
+    this.#transport.close();
+  }
+
+  /** Makes a volume of files that have the given sizes, and are full of zeros. */
+  async createVolume(name: string, { timeoutMs, signal, ...request }: CreateVolumeOptions = {}): Promise<Volume> {
+    const reply = await this.service.createVolume({ ...request, name }, { timeoutMs, signal });
+    return new Volume(this.service, present(reply.volume));
+  }
+
+  /** Makes the files of a snapshot appear. Give the snapshot, or a grant that names it. */
+  async openVolume(name: string, { timeoutMs, signal, ...request }: OpenVolumeOptions): Promise<Volume> {
+    const reply = await this.service.openVolume({ ...request, name }, { timeoutMs, signal });
+    return new Volume(this.service, present(reply.volume));
+  }
+
+  async listVolumes(options?: CallOptions): Promise<Volume[]> {
+    const reply = await this.service.listVolumes({}, options);
+    return reply.volumes.map((info) => new Volume(this.service, info));
+  }
+
+  status(options?: CallOptions): Promise<messages.GetAgentStatusResponse> {
+    return this.service.getAgentStatus({}, options);
+  }
+}
+
+/** A directory of writable files. Only a checkpoint makes them durable. `await using` closes it. */
+export class Volume {
+  readonly #service: AgentService;
+
+  constructor(
+    service: AgentService,
+    /** As it was when the volume was opened, listed or extended. */
+    public info: messages.Volume,
+  ) {
+    this.#service = service;
+  }
+
+  get name(): string {
+    return this.info.name;
+  }
+
+  /** Returns the path of one of its files, or without a name that of its directory. */
+  path(file = ""): string {
+    return join(this.info.path, file);
+  }
+
+  /** Publishes the files as they are at one instant, and resolves once that is durable. Under a grant, the namespace is the grant's. */
+  async checkpoint({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CheckpointOptions = {}): Promise<messages.Snapshot> {
+    const whole = { ...request, name: this.name, token, ttlMs: milliseconds(ttlMs) };
+    return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
+  }
+
+  /** Opens one of this volume's checkpoints as a new volume on this host. It needs no grant of its own. */
+  async fork(name: string, snapshot: string, options?: CallOptions): Promise<Volume> {
+    const reply = await this.#service.openVolume({ name, snapshot, forkOf: this.name, memory: this.info.memory }, options);
+    return new Volume(this.#service, present(reply.volume));
+  }
+
+  /** Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot. */
+  async extend(grant: string, options?: CallOptions): Promise<void> {
+    this.info = present((await this.#service.extendVolume({ name: this.name, grant }, options)).volume);
+  }
+
+  /** Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone. */
+  async close(options?: CallOptions): Promise<void> {
+    await this.#service.closeVolume({ name: this.name, id: this.info.id }, options);
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+}

@@ -1,0 +1,237 @@
+// What a scheduler, a tenant or an admin asks of the nodes.
+
+import { readFileSync } from "node:fs";
+
+import { type Init, milliseconds, present } from "./codec.js";
+import { NodeEndpoint } from "./endpoint.js";
+import { ConfigurationError, hasReason } from "./errors.js";
+import { type GrantOptions, signGrant, splitKey } from "./grants.js";
+import type * as messages from "./messages.js";
+import { AccessService, RepositoryService, TenantService } from "./services.js";
+import { newToken } from "./tokens.js";
+import { type CallOptions, type TokenOptions, Transport } from "./transport.js";
+
+export interface ClusterOptions {
+  /** URLs, as a list or with commas between them. The default is in TIDEMARK_NODE. */
+  nodes?: string | readonly string[];
+  /** The default is in TIDEMARK_API_KEY. */
+  apiKey?: string;
+  /** The path of the cluster's authority.crt. The default is in TIDEMARK_AUTHORITY. */
+  authority?: string;
+  /** The path of a file from `tidemark certs issue`. The default is in TIDEMARK_CREDENTIAL. */
+  credential?: string;
+  /** How long a call keeps trying. The default is 30 s. */
+  timeoutMs?: number;
+}
+
+export interface ListSnapshotsOptions extends CallOptions {
+  /** Only snapshots that have all of these. */
+  labels?: Readonly<Record<string, string>>;
+  /** Fill in each one's size and depth. */
+  sizes?: boolean;
+}
+
+export interface ListNamesOptions extends CallOptions {
+  prefix?: string;
+  /** Only the names of the snapshot with this ID. */
+  snapshot?: string;
+}
+
+export interface NameOptions extends TokenOptions {
+  /** The call fails with "name_moved" unless the name points to this ID, or for "" is new. */
+  expected?: string;
+}
+
+const pageSize = 1000;
+
+/**
+ * A client of a cluster's nodes. Each call is repeated, on one node after another and
+ * under one token, until its answer is final or its time is up.
+ */
+export class Cluster {
+  readonly repository: RepositoryService;
+  readonly tenants: TenantService;
+  readonly access: AccessService;
+  readonly #transport: Transport;
+  readonly #apiKey: string | undefined;
+
+  /** It does not wait for the cluster. */
+  constructor(options: ClusterOptions = {}) {
+    const { nodes = process.env.TIDEMARK_NODE ?? "", authority = process.env.TIDEMARK_AUTHORITY, timeoutMs = 30_000 } = options;
+    const urls = typeof nodes === "string" ? nodes.split(/[\s,]+/).filter(Boolean) : nodes;
+    if (urls.length === 0) throw new ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE");
+    // Who the caller is comes from the options or from the environment, and never from both.
+    const environment = { apiKey: process.env.TIDEMARK_API_KEY || undefined, credential: process.env.TIDEMARK_CREDENTIAL };
+    const { apiKey, credential } = options.apiKey === undefined && options.credential === undefined ? environment : options;
+    this.#apiKey = apiKey?.trim();
+    if (this.#apiKey !== undefined) splitKey(this.#apiKey);
+    const own = readPem(credential);
+    const certificates = { ca: readPem(authority) ?? own, cert: own, key: own }; // a credential has its authority's certificate too
+    const endpoints = urls.map((url) => new NodeEndpoint(url, certificates, this.#apiKey));
+    this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity });
+    this.repository = new RepositoryService(this.#transport);
+    this.tenants = new TenantService(this.#transport);
+    this.access = new AccessService(this.#transport);
+  }
+
+  /** Closes the connections. Idle ones do not keep the process alive, so this is optional. */
+  close(): void {
+    this.#transport.close();
+  }
+
+  // Snapshots
+
+  /** Takes an ID or a name. */
+  async getSnapshot(snapshot: string, options?: CallOptions): Promise<messages.Snapshot> {
+    let id = await this.resolve(snapshot, options);
+    for (;;) {
+      try {
+        return present((await this.repository.getSnapshot({ snapshot: id }, options)).snapshot);
+      } catch (error) {
+        if (!hasReason(error, "snapshot_deleted", "not_found")) throw error;
+        const movedTo = await this.resolve(snapshot, options);
+        if (movedTo === id) throw error;
+        id = movedTo;
+      }
+    }
+  }
+
+  /** Lists a namespace's snapshots, in no particular order. */
+  async *listSnapshots(namespace: string, options: ListSnapshotsOptions = {}): AsyncGenerator<messages.Snapshot> {
+    const request = { namespace, labels: options.labels, sizes: options.sizes, pageSize };
+    for await (const page of pages((pageToken) => this.repository.listSnapshots({ ...request, pageToken }, options))) {
+      yield* page.snapshots;
+    }
+  }
+
+  /** It is refused while the snapshot has a name. Volumes that were opened from it run on. */
+  deleteSnapshot(id: string, options?: CallOptions): Promise<messages.DeleteSnapshotResponse> {
+    return this.repository.deleteSnapshot({ snapshot: id }, options);
+  }
+
+  /** Has the cluster delete a snapshot once this time has passed and it has no name. Null means never. */
+  async setExpiry(id: string, ttlMs: number | null, options: TokenOptions = {}): Promise<messages.Snapshot> {
+    const request = { token: options.token ?? newToken(), snapshot: id, ttlMs: milliseconds(ttlMs) };
+    return present((await this.tenants.setExpiry(request, options)).snapshot);
+  }
+
+  // Names
+
+  /** Returns the ID that a name points to, or an ID as it is. */
+  async resolve(snapshot: string, options?: CallOptions): Promise<string> {
+    if (!snapshot.includes(":")) return snapshot;
+    return (await this.repository.getName({ name: snapshot }, options)).snapshot;
+  }
+
+  /** Points a name, such as "team/app:latest", at a snapshot, and returns what it pointed to before. */
+  async setName(name: string, id: string, options: NameOptions = {}): Promise<string | undefined> {
+    if (!id) throw new TypeError("give a snapshot's ID; removeName removes a name");
+    return this.#changeName(name, id, options);
+  }
+
+  /** Like setName. The snapshot stays. */
+  removeName(name: string, options: NameOptions = {}): Promise<string | undefined> {
+    return this.#changeName(name, "", options);
+  }
+
+  async #changeName(name: string, snapshot: string, options: NameOptions): Promise<string | undefined> {
+    const request = { token: options.token ?? newToken(), name, snapshot, expected: options.expected };
+    return (await this.repository.setName(request, options)).previous || undefined;
+  }
+
+  /** Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/". */
+  async *listNames(options: ListNamesOptions = {}): AsyncGenerator<messages.Name> {
+    const request = { prefix: options.prefix, snapshot: options.snapshot, pageSize };
+    for await (const page of pages((pageToken) => this.repository.listNames({ ...request, pageToken }, options))) {
+      yield* page.names;
+    }
+  }
+
+  // Usage, quotas and retention
+
+  /** Returns its usage, which may be a second old, its quota and its retention rule. */
+  async getNamespace(namespace: string, options?: CallOptions): Promise<messages.Namespace> {
+    return present((await this.tenants.getNamespace({ namespace }, options)).namespace);
+  }
+
+  /** Lists those that the caller may see, in order. */
+  async *listNamespaces(options: CallOptions & { prefix?: string } = {}): AsyncGenerator<messages.Namespace> {
+    const request = { prefix: options.prefix, pageSize };
+    for await (const page of pages((pageToken) => this.tenants.listNamespaces({ ...request, pageToken }, options))) {
+      yield* page.namespaces;
+    }
+  }
+
+  /** For admins. A string is a namespace. */
+  getQuota(scope: string | messages.QuotaScope, options?: CallOptions): Promise<messages.GetQuotaResponse> {
+    return this.tenants.getQuota({ scope: scopeOf(scope) }, options);
+  }
+
+  /** For admins. It replaces all limits: one that is left out is inherited, and -1 is no limit. */
+  setQuota(scope: string | messages.QuotaScope, quota: messages.Quota, options: TokenOptions = {}): Promise<messages.SetQuotaResponse> {
+    return this.tenants.setQuota({ token: options.token ?? newToken(), scope: scopeOf(scope), quota }, options);
+  }
+
+  /** Has the cluster delete what the rule selects, from now on. Null removes the rule. */
+  async setRetention(namespace: string, rule: Init<messages.RetentionRule> | null, options: TokenOptions = {}): Promise<void> {
+    await this.tenants.setRetention({ token: options.token ?? newToken(), namespace, rule: rule ?? undefined }, options);
+  }
+
+  /** Says what a rule, or else the namespace's own, would delete now. It changes nothing. */
+  planRetention(namespace: string, rule?: Init<messages.RetentionRule>, options?: CallOptions): Promise<messages.PlanRetentionResponse> {
+    return this.tenants.planRetention({ namespace, rule }, options);
+  }
+
+  // Grants and API keys
+
+  /** It is the function signGrant with this client's key. It makes a call only to resolve a name. */
+  async signGrant(options: GrantOptions & CallOptions): Promise<string> {
+    if (this.#apiKey === undefined) throw new ConfigurationError("signing a grant takes an API key; give apiKey, or set TIDEMARK_API_KEY");
+    const snapshot = options.snapshot && (await this.resolve(options.snapshot, options));
+    return signGrant(this.#apiKey, { ...options, snapshot });
+  }
+
+  /** Says who the nodes take this client for. */
+  async getCaller(options?: CallOptions): Promise<messages.Caller> {
+    return present((await this.access.getCaller({}, options)).caller);
+  }
+
+  /** For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret. */
+  createApiKey(key: Init<Omit<messages.ApiKey, "id" | "revoked">>, options?: CallOptions): Promise<messages.CreateApiKeyResponse> {
+    return this.access.createApiKey({ key }, options);
+  }
+
+  /** For admins. */
+  async *listApiKeys(options?: CallOptions): AsyncGenerator<messages.ApiKey> {
+    for await (const page of pages((pageToken) => this.access.listApiKeys({ pageToken }, options))) {
+      yield* page.keys;
+    }
+  }
+
+  /** For admins. It takes the ID of an API key, a grant or a certificate. */
+  async revoke(id: string, options?: CallOptions): Promise<void> {
+    await this.access.revoke({ credential: id }, options);
+  }
+}
+
+function readPem(path: string | undefined): string | undefined {
+  try {
+    return path ? readFileSync(path, "utf8") : undefined;
+  } catch (cause) {
+    throw new ConfigurationError(`cannot read a certificate from ${path}: ${(cause as Error).message}`, { cause });
+  }
+}
+
+function scopeOf(scope: string | messages.QuotaScope): messages.QuotaScope {
+  return typeof scope === "string" ? { namespace: scope } : scope;
+}
+
+/** A page may be short or empty before the last. */
+async function* pages<Page extends { nextPageToken: string }>(fetch: (token: string) => Promise<Page>): AsyncGenerator<Page> {
+  let token = "";
+  do {
+    const page = await fetch(token);
+    yield page;
+    token = page.nextPageToken;
+  } while (token);
+}

@@ -1,0 +1,46 @@
+// Signs grants. docs/grants.md has the format.
+
+import { createHmac } from "node:crypto";
+
+import { milliseconds } from "./codec.js";
+import { ConfigurationError } from "./errors.js";
+import { newToken } from "./tokens.js";
+
+export interface GrantOptions {
+  /** The name in the host's certificate. */
+  host: string;
+  /** The snapshot that the host may read. */
+  snapshot?: string;
+  /** Where the host may checkpoint. */
+  namespace?: string;
+  /** Every checkpoint gets these. */
+  labels?: Readonly<Record<string, string>>;
+  /** The names of further labels, whose values the host may choose. */
+  hostLabels?: readonly string[];
+  /** For how long the host may checkpoint. The default is a day. */
+  validForMs?: number;
+  /** Pass one if you may want to revoke the grant, whose ID is "grant-" and its token. */
+  token?: string;
+}
+
+const dayMs = 24 * 3600_000;
+
+/** Returns a key's claims, as they are written, and its secret. */
+export function splitKey(apiKey: string): { claims: string; secret: Uint8Array } {
+  const [, claims, secret] = /^tmk1\.([\w-]+)\.([\w-]{43})$/.exec(apiKey) ?? [];
+  if (!claims || !secret) throw new ConfigurationError("that is not an API key; `tidemark api-key create` makes one");
+  return { claims, secret: Buffer.from(secret, "base64url") };
+}
+
+/** Lets one host open or create one volume. It makes no call, and the grant does not reveal the key. */
+export function signGrant(apiKey: string, options: GrantOptions): string {
+  const { host, snapshot, namespace, labels, hostLabels, validForMs = dayMs, token = newToken() } = options;
+  if (!snapshot && !namespace) throw new TypeError("a grant needs a snapshot, a namespace or both");
+  if (snapshot?.includes(":")) throw new TypeError(`a grant needs a snapshot's ID, and "${snapshot}" is a name; Cluster.resolve finds the ID`);
+  if (!namespace && (labels || hostLabels)) throw new TypeError("a grant has labels only if it has a namespace");
+  const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
+  const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline });
+  const { claims, secret } = splitKey(apiKey);
+  const signed = `tmg1.${claims}.${Buffer.from(text).toString("base64url")}`;
+  return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
+}

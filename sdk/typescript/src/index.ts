@@ -1,0 +1,12 @@
+// Checkpoint, fork and resume microVM sandboxes with Tidemark. Agent drives the volumes
+// of this host, and Cluster manages snapshots, names, grants and usage.
+
+export { Agent, type AgentOptions, type CheckpointOptions, type CreateVolumeOptions, type OpenVolumeOptions, Volume } from "./agent.js";
+export { Cluster, type ClusterOptions, type ListNamesOptions, type ListSnapshotsOptions, type NameOptions } from "./cluster.js";
+export type { Init } from "./codec.js";
+export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+export { type GrantOptions, signGrant } from "./grants.js";
+export type * as messages from "./messages.js";
+export type { Namespace, Quota, QuotaScope, Reason, RetentionRule, Snapshot, Usage } from "./messages.js";
+export { newToken } from "./tokens.js";
+export type { CallOptions, TokenOptions } from "./transport.js";

@@ -1,0 +1,957 @@
+// Code generated from api/ by `make generate`. DO NOT EDIT.
+
+/** Why a node or an agent refused a call. docs/api.md explains each. */
+export type Reason =
+  | "already_exists"
+  | "chain_too_deep"
+  | "does_not_fit"
+  | "grant_lapsed"
+  | "holder_fenced"
+  | "invalid_argument"
+  | "layer_condemned"
+  | "layer_not_sealed"
+  | "name_moved"
+  | "not_found"
+  | "not_granted"
+  | "overloaded"
+  | "permission_denied"
+  | "quota_exceeded"
+  | "snapshot_deleted"
+  | "snapshot_named"
+  | "token_expired"
+  | "token_mismatch"
+  | "unauthenticated"
+  | "unavailable"
+  | "wrong_key"
+
+export type LayerState = "LAYER_STATE_UNSPECIFIED" | "LAYER_STATE_OPEN" | "LAYER_STATE_SEALED" | "LAYER_STATE_CONDEMNED" | "LAYER_STATE_DELETED";
+
+/** Who did something. On a cluster with no credentials, only `holder` is known. */
+export interface Actor {
+  /** the ID of a certificate or of an API key */
+  credential: string;
+  /** the name in that credential */
+  name: string;
+  /** only for a publish */
+  holder: string;
+  /** the ID of the API key whose grant allowed a host's publish */
+  grantedBy: string;
+}
+
+/** Stacks open layers on `parent`, in order, and grants a hold on the last of them. */
+export interface AddLayersRequest {
+  token: string;
+  holder: string;
+  /** empty starts a new chain */
+  parent: string;
+  layers: LayerSpec[];
+  /** as in PinRequest; only open layers under an unreleased hold get a URL */
+  presign: boolean;
+  /** To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
+   * makes a hold, even if the catalog has lost the first one, which it reports as released. */
+  hold: string;
+  /** which pays for the layers until they are deleted; empty means "default" */
+  namespace: string;
+  /** as in PinRequest; one that names no snapshot, to start a new chain */
+  grant: string;
+  /** as in PinRequest */
+  citedHolds: string[];
+  /** set by nodes */
+  caller?: Caller;
+  /** The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
+   * keeps it. It is not part of the request's identity. */
+  encryptionKey: Uint8Array;
+}
+
+export interface AddLayersResponse {
+  hold?: Hold;
+  layers: Layer[];
+}
+
+/** What an API key may do. It is not secret. */
+export interface ApiKey {
+  id: string;
+  /** for people; several keys may have the same */
+  name: string;
+  /** Namespaces. One that ends in "*" stands for all that begin with the rest. */
+  read: string[];
+  /** these can be read too */
+  write: string[];
+  /** within those namespaces */
+  signsGrants: boolean;
+  /** it may do all that an admin's certificate may */
+  admin: boolean;
+  /** when it is created, 0 means in a year */
+  expiresUnixMs: number;
+  revoked: boolean;
+}
+
+/** Who is calling. The first node that a request reaches fills this in for the others, and
+ * discards whatever a client has put there. */
+export interface Caller {
+  /** the ID of a certificate or of an API key */
+  credential: string;
+  name: string;
+  /** "host", "user" or "admin" */
+  role: string;
+  /** A user's namespaces. One that ends in "*" stands for all that begin with the rest. */
+  read: string[];
+  /** these can be read too */
+  write: string[];
+  signsGrants: boolean;
+}
+
+/** Publishes a volume's files as they are at one instant during the call. The reply comes when the
+ * snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes. */
+export interface CheckpointVolumeRequest {
+  name: string;
+  /** Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
+   * the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot. */
+  token: string;
+  namespace: string;
+  labels: Record<string, string>;
+  /** the volume is about to leave this host, so merge first if its chain needs it */
+  last: boolean;
+  /** the snapshot expires after this long; 0 is never */
+  ttlMs: number;
+  firecracker?: Firecracker;
+  qemu?: Qemu;
+  noVm?: NoVm;
+}
+
+export interface CheckpointVolumeResponse {
+  snapshot?: Snapshot;
+  /** how long the VM was paused by this call */
+  pauseUs: number;
+  /** how much of QEMU's memory was copied during that pause */
+  dirtyMemoryBytes: number;
+}
+
+/** Drops a volume, with all that was written since its last checkpoint, and releases its holds.
+ * A process that has its memory file open or mapped can go on reading that file. Closing a name
+ * that is not open succeeds. */
+export interface CloseVolumeRequest {
+  name: string;
+  /** if set, a volume with another ID is left alone, so a late repeat is harmless */
+  id: bigint;
+}
+
+export interface CloseVolumeResponse {
+  wasOpen: boolean;
+}
+
+/** Each call makes another key. The cluster keeps no copy of the secret. */
+export interface CreateApiKeyRequest {
+  /** without `id` */
+  key?: ApiKey;
+}
+
+export interface CreateApiKeyResponse {
+  key?: ApiKey;
+  /** send it as "Authorization: Bearer SECRET" */
+  secret: string;
+}
+
+/** Like OpenVolume, for files that are full of zeros. */
+export interface CreateVolumeRequest {
+  name: string;
+  /** their sizes, by name */
+  files: Record<string, number>;
+  memory?: string;
+  /** one that names a namespace, and no snapshot */
+  grant: string;
+}
+
+export interface CreateVolumeResponse {
+  volume?: Volume;
+}
+
+/** Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
+ * those holds stay in force. It is refused while the snapshot has a name. */
+export interface DeleteSnapshotRequest {
+  snapshot: string;
+  /** the ID of a copy that takes its place, as in a squash */
+  replacedBy: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface DeleteSnapshotResponse {
+  /** as given by the request that deleted it, which may be an earlier one */
+  replacedBy: string;
+  /** it never existed or is forgotten, so nobody knows what replaced it */
+  unknown: boolean;
+}
+
+/** It stands for all calls of one kind that one caller was denied within a few seconds. */
+export interface Denial {
+  /** of the first */
+  unixMs: number;
+  /** with no valid credential, only `name` is set, to the caller's address */
+  who?: Actor;
+  call: string;
+  /** the error of the first */
+  why: string;
+  count: number;
+}
+
+/** Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
+ * and the namespace that the volume has been writing to. */
+export interface ExtendVolumeRequest {
+  name: string;
+  grant: string;
+}
+
+export interface ExtendVolumeResponse {
+  volume?: Volume;
+}
+
+/** The caller attests that this holder can no longer run its VMs. After the reply, every new
+ * request by the holder is refused, and all its holds are released or soon will be. */
+export interface FenceHostRequest {
+  holder: string;
+  reason: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface FenceHostResponse {
+}
+
+/** A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on. */
+export interface Firecracker {
+  /** the absolute path of its API socket */
+  socket: string;
+  /** where it sees the volume's files; by default, the volume's path */
+  directory: string;
+}
+
+export interface GetAgentStatusRequest {
+}
+
+export interface GetAgentStatusResponse {
+  version: string;
+  /** empty until the agent has first reached the catalog */
+  holder: string;
+  mount: string;
+  /** the process that serves the files, and is replaced if it dies */
+  serverPid: number;
+  volumes: number;
+  /** the server's memory */
+  residentBytes: number;
+  /** what this kernel cannot do, and what follows from that */
+  lacks: string[];
+  problems: Problem[];
+}
+
+/** Tells any caller who the node takes it for. */
+export interface GetCallerRequest {
+}
+
+export interface GetCallerResponse {
+  caller?: Caller;
+  /** hosts need grants on this cluster */
+  grants: boolean;
+}
+
+/** Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+ * If the hold's shard does not answer, any node signs URLs for a proof up to a week old. */
+export interface GetHoldRequest {
+  hold: string;
+  /** optional: from the latest renewal */
+  proof: Uint8Array;
+  /** asks for `shared_layers`, which costs the node some reads */
+  countShared: boolean;
+}
+
+export interface GetHoldResponse {
+  /** without `holder`; only `id` and `released`, if it is released or unconfirmed */
+  hold?: Hold;
+  /** root first; only `id` and `transfer`, if it is unconfirmed */
+  chain: Layer[];
+  renewal?: Renewal;
+  /** the answer rests on the proof, so the hold may have ended since */
+  unconfirmed: boolean;
+  /** How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
+   * two layers do not count. It is a hint for merging, and may be too high or out of date. */
+  sharedLayers: number;
+  /** as in PinResponse; never if it is unconfirmed */
+  encryptionKey: Uint8Array;
+}
+
+export interface GetLayerRequest {
+  layer: string;
+  /** as in PinRequest */
+  citedHolds: string[];
+}
+
+export interface GetLayerResponse {
+  layer?: Layer;
+}
+
+/** It protects nothing. If a Pin then finds the snapshot gone, the name has moved: ask again. */
+export interface GetNameRequest {
+  name: string;
+  /** as in PinRequest */
+  citedHolds: string[];
+}
+
+export interface GetNameResponse {
+  snapshot: string;
+}
+
+/** A namespace that was never used has a usage of zero. */
+export interface GetNamespaceRequest {
+  namespace: string;
+  /** has every shard report first, and fails if one cannot; only for admins */
+  fresh: boolean;
+}
+
+export interface GetNamespaceResponse {
+  namespace?: Namespace;
+}
+
+/** Only for admins. A user reads their limits with GetNamespace. */
+export interface GetQuotaRequest {
+  scope?: QuotaScope;
+}
+
+export interface GetQuotaResponse {
+  /** as it was set */
+  own?: Quota;
+  /** with the defaults filled in; an absent limit is no limit */
+  inForce?: Quota;
+  /** absent for a default */
+  usage?: Usage;
+}
+
+export interface GetSnapshotRequest {
+  snapshot: string;
+  /** as in PinRequest */
+  citedHolds: string[];
+}
+
+export interface GetSnapshotResponse {
+  snapshot?: Snapshot;
+  /** whole, from one consistent view; it protects nothing */
+  chain: Layer[];
+}
+
+/** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
+ * the header Tidemark-Leader, with the URL of the node that answered. */
+export interface GetTopologyRequest {
+}
+
+export interface GetTopologyResponse {
+  repository: string;
+  /** URLs */
+  nodes: string[];
+  /** a URL for each shard, in order; empty while unknown */
+  leaders: string[];
+  /** the clock of the node that answered */
+  nowUnixMs: number;
+}
+
+/** Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
+ * Only a suspect is ever given to the fence agent. */
+export interface HeartbeatRequest {
+  holder: string;
+}
+
+export interface HeartbeatResponse {
+  /** when to send the next */
+  intervalMs: number;
+}
+
+export interface Hold {
+  id: string;
+  holder: string;
+  layer: string;
+  token: string;
+  /** a retry that comes after the release says so; it never holds again */
+  released: boolean;
+  /** absent unless it comes from a grant */
+  terms?: Terms;
+}
+
+export interface Holder {
+  id: string;
+  host: string;
+  bootId: string;
+  fenced: boolean;
+  /** the caller's words, or the fence agent's evidence */
+  fenceReason: string;
+  fencedUnixMs: number;
+  /** it has sent a heartbeat, and is not fenced */
+  watched: boolean;
+  /** since its last heartbeat, or since shard 0 changed its leader */
+  unheardMs: number;
+  /** it has missed its heartbeats; it keeps its holds and is served as before */
+  suspect: boolean;
+  suspectSinceUnixMs: number;
+  /** what came of the fence agent's last turn */
+  notFencedBecause: string;
+  /** absent if the fence agent did it, or the cluster has no credentials */
+  fencedBy?: Actor;
+}
+
+export interface Layer {
+  id: string;
+  /** empty for a root */
+  parent: string;
+  spec?: LayerSpec;
+  state: LayerState;
+  /** the object's key in the bucket; later parts have it with ".001", ".002" and so on */
+  key: string;
+  /** only when the request set `presign` */
+  transfer?: Transfer;
+}
+
+/** What a layer is, fixed before its bytes are uploaded. */
+export interface LayerSpec {
+  /** "memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
+   * and a check of its key; see docs/encryption.md. */
+  kind: string;
+  /** of the stored bytes */
+  size: number;
+  /** of the stored bytes, in hex; with parts, of their SHA-256s end to end */
+  sha256: string;
+  /** Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
+   * power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
+   * at most 32 parts, or 512 of 4 GiB. */
+  partSize: number;
+  /** in hex, one for each part; in requests only */
+  partSha256: string[];
+}
+
+export interface ListApiKeysRequest {
+  pageToken: string;
+}
+
+export interface ListApiKeysResponse {
+  keys: ApiKey[];
+  nextPageToken: string;
+}
+
+/** The calls that this node has denied, oldest first. Ask every node for the whole record. */
+export interface ListDenialsRequest {
+  sinceUnixMs: number;
+}
+
+export interface ListDenialsResponse {
+  denials: Denial[];
+}
+
+/** How a rebooted host finds its earlier lives. */
+export interface ListHoldersRequest {
+  /** if it ends in a slash, all hosts that start with it, such as "web-17/cli" */
+  host: string;
+  pageSize: number;
+  pageToken: string;
+}
+
+export interface ListHoldersResponse {
+  holders: Holder[];
+  nextPageToken: string;
+}
+
+export interface ListHoldsRequest {
+  holder: string;
+  pageSize: number;
+  pageToken: string;
+}
+
+export interface ListHoldsResponse {
+  holds: Hold[];
+  nextPageToken: string;
+}
+
+export interface ListNamesRequest {
+  prefix: string;
+  /** only the names of this one */
+  snapshot: string;
+  pageSize: number;
+  pageToken: string;
+}
+
+export interface ListNamesResponse {
+  names: Name[];
+  nextPageToken: string;
+}
+
+/** Lists namespaces in the order of their names. A user is shown only their own. */
+export interface ListNamespacesRequest {
+  prefix: string;
+  pageSize: number;
+  pageToken: string;
+  /** only these, and even if they use nothing */
+  namespaces: string[];
+}
+
+export interface ListNamespacesResponse {
+  namespaces: Namespace[];
+  nextPageToken: string;
+}
+
+/** What this node refuses now. */
+export interface ListRevokedRequest {
+}
+
+export interface ListRevokedResponse {
+  credentials: string[];
+}
+
+export interface ListSnapshotsRequest {
+  namespace: string;
+  pageSize: number;
+  pageToken: string;
+  /** only snapshots that have all of these */
+  labels: Record<string, string>;
+  /** it costs a few more reads for each */
+  sizes: boolean;
+  /** also list the snapshots that are `missing` */
+  withMissing: boolean;
+  /** For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
+   * while one has an alarm for a layer, since it could then show snapshots that cannot be restored. */
+  onlyIfIntact: boolean;
+}
+
+export interface ListSnapshotsResponse {
+  snapshots: Snapshot[];
+  nextPageToken: string;
+}
+
+export interface ListVolumesRequest {
+}
+
+export interface ListVolumesResponse {
+  volumes: Volume[];
+}
+
+/** A name, such as "python:latest" or "team/app:1.2", always points to a snapshot that is not
+ * deleted. Names belong to the whole repository, not to a namespace. */
+export interface Name {
+  name: string;
+  snapshot: string;
+}
+
+export interface Namespace {
+  name: string;
+  usage?: Usage;
+  /** the limits in force, with the defaults filled in; an absent one is no limit */
+  quota?: Quota;
+  /** absent if it has none */
+  retention?: RetentionRule;
+}
+
+/** Leaves the saved VM out, so that the snapshot is one to boot from. */
+export interface NoVm {
+}
+
+/** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
+ * If the name is open from a request with the same fields, the reply is that volume as it is
+ * now. If it is open from another, the error is `already_exists`. */
+export interface OpenVolumeRequest {
+  name: string;
+  /** an ID or a name */
+  snapshot: string;
+  /** The file that a VM will map as its memory. It is read-only, and `NAME.diff` beside it takes
+   * the changes. By default it is the file called "memory", if there is one. With "", every file
+   * is plainly writable. */
+  memory?: string;
+  /** A snapshot of a VM is refused with `does_not_fit` if this host's CPU lacks something that the
+   * VM had. If the VMM is given here, as in "firecracker/1.15.0", its release must match too. */
+  vmm: string;
+  /** open it even if it does not fit */
+  force: boolean;
+  /** Where hosts need grants, give one of these two; see docs/grants.md.
+   * it names the snapshot, so `snapshot` may be left out */
+  grant: string;
+  /** an open volume whose chain has the snapshot, and whose terms this one inherits */
+  forkOf: string;
+}
+
+export interface OpenVolumeResponse {
+  volume?: Volume;
+}
+
+/** A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it. */
+export interface PackedChain {
+  repository: string;
+  shards: number[];
+  /** each as its difference from the one before */
+  serials: number[];
+  kindNames: string[];
+  /** places in kind_names */
+  kinds: number[];
+  sizes: number[];
+  /** 32 bytes each */
+  sha256s: Uint8Array;
+  /** empty if no layer is in parts */
+  partSizes: number[];
+}
+
+/** The URLs of a chain in a tenth of the bytes, root first, and one for each part of a layer.
+ * An object's URL is a prefix, its key, a query, and its signature in hex. The Go SDK unpacks them. */
+export interface PackedURLs {
+  prefixes: string[];
+  /** one for each prefix */
+  queries: string[];
+  /** of each object's prefix and query */
+  places: number[];
+  /** 32 bytes each */
+  signatures: Uint8Array;
+}
+
+export interface PinRequest {
+  token: string;
+  holder: string;
+  snapshot?: string;
+  layer?: string;
+  /** send URLs and a renewal too; it is not part of the request's identity */
+  presign: boolean;
+  /** likewise; the node may send packed_urls in place of each layer's transfer */
+  packUrls: boolean;
+  /** likewise; unless it sends transfers, the node may send packed_chain in place of chain */
+  packed: boolean;
+  /** A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+   * identity, and a retry needs neither. A grant names this request's token and snapshot. */
+  grant: string;
+  /** Up to three live holds of the caller's, which together have the layers that the request names.
+   * A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot. */
+  citedHolds: string[];
+  /** set by nodes */
+  caller?: Caller;
+  /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
+   * as its head. It is not part of the request's identity. */
+  encryptionKey: Uint8Array;
+}
+
+export interface PinResponse {
+  hold?: Hold;
+  /** root first; empty if the hold is released */
+  chain: Layer[];
+  /** only with URLs */
+  renewal?: Renewal;
+  packedUrls?: PackedURLs;
+  packedChain?: PackedChain;
+  /** of the last layer, if that is encrypted; it opens the whole chain */
+  encryptionKey: Uint8Array;
+}
+
+/** A dry run. It says what a rule and the snapshots' own expiries would delete now, and changes nothing. */
+export interface PlanRetentionRequest {
+  namespace: string;
+  /** absent means the namespace's present rule, if it has one */
+  rule?: RetentionRule;
+}
+
+export interface PlanRetentionResponse {
+  /** snapshots of the namespace */
+  examined: number;
+  /** how many the rule would delete */
+  byRule: number;
+  /** how many have expired, and would be deleted */
+  byExpiry: number;
+  /** how many more are spared only because they have a name */
+  named: number;
+  /** the newest 1,000 of those that would be deleted, newest first */
+  snapshots: Snapshot[];
+  /** it ran out of time, so more would be deleted than it says */
+  incomplete: boolean;
+}
+
+/** Says how to start QEMU on a volume, and lets checkpoints of the volume find that QEMU.
+ * `tidemark volume qemu` calls this. It refuses to resume a VM that another release of QEMU has
+ * saved, or whose volume has changed since it was opened. */
+export interface PrepareQemuRequest {
+  name: string;
+  /** QEMU's, such as "7.2.22" */
+  version: string;
+  /** resume it even if another release has saved it */
+  force: boolean;
+}
+
+export interface PrepareQemuResponse {
+  /** the path of the file to map, with share=off */
+  memory: string;
+  memoryBytes: number;
+  /** the path at which QEMU is to serve QMP */
+  socket: string;
+  /** the path of the stream for -incoming, or empty if the VM is to boot */
+  state: string;
+}
+
+/** Something that an operator should know about. docs/monitoring.md lists the kinds. */
+export interface Problem {
+  kind: string;
+  what: string;
+  advice: string;
+}
+
+export interface PublishRequest {
+  token: string;
+  holder: string;
+  head: string;
+  namespace: string;
+  labels: Record<string, string>;
+  /** A snapshot is always younger than those of its ancestors. This names one more snapshot
+   * to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+   * Set it when a checkpoint does not descend from the one before, as after a merge. */
+  follows: string;
+  /** The ID of a snapshot that has the same content, namespace and labels. The new one keeps
+   * its age. If it has been deleted, the request is refused with snapshot_deleted. */
+  copyOf: string;
+  /** the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original. */
+  ttlMs: number;
+  /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */
+  citedHolds: string[];
+  /** set by nodes */
+  caller?: Caller;
+  /** of `head`, as in PinRequest; the snapshot keeps it */
+  encryptionKey: Uint8Array;
+}
+
+export interface PublishResponse {
+  snapshot?: Snapshot;
+}
+
+/** A running QEMU that maps the volume's memory file with share=off. */
+export interface Qemu {
+  /** the absolute path of a QMP socket that no other program keeps open */
+  socket: string;
+}
+
+/** Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
+ * A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
+ * deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact. */
+export interface Quota {
+  /** on stored_bytes and open_upload_bytes together */
+  bytes?: number;
+  /** only for a namespace */
+  snapshots?: number;
+  /** only for a namespace */
+  names?: number;
+  openUploads?: number;
+  /** only for a host */
+  holders?: number;
+}
+
+/** Whom a quota is for. Set exactly one field. */
+export interface QuotaScope {
+  namespace?: string;
+  /** a machine, such as "web-17", together with its parts, such as "web-17/cli" */
+  host?: string;
+  /** for each namespace that has no such limit of its own */
+  namespaceDefault?: boolean;
+  /** likewise for each host */
+  hostDefault?: boolean;
+}
+
+/** A holder is one life of one host. The same host and boot_id give the same holder, so an
+ * agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody. */
+export interface RegisterHostRequest {
+  host: string;
+  bootId: string;
+}
+
+export interface RegisterHostResponse {
+  holder: string;
+}
+
+/** Idempotent: releasing a released or forgotten hold succeeds. */
+export interface ReleaseRequest {
+  hold: string;
+}
+
+export interface ReleaseResponse {
+}
+
+/** When and how to get the next URLs for a hold, with GetHold. */
+export interface Renewal {
+  /** long before these URLs expire */
+  afterMs: number;
+  /** signed evidence of the hold; keep it as secret as the URLs */
+  proof: Uint8Array;
+}
+
+/** Which snapshots of a namespace the cluster deletes by itself. A snapshot goes only if it is
+ * older than `older_than_ms` and also not among the newest `keep_last`. Set at least one of the two.
+ * A rule spares named snapshots, and ignores those that have an expiry of their own. */
+export interface RetentionRule {
+  /** only snapshots that have all of these */
+  labels: Record<string, string>;
+  olderThanMs: number;
+  /** snapshots of the same age, such as one and its squashed copy, count as one */
+  keepLast: number;
+  /** The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
+   * and snapshots without that label are left alone. */
+  perLabel: string;
+}
+
+/** Idempotent, and for ever. After the reply this node refuses the credential, and every other
+ * does once it has next listed the bucket. It fences nobody, and releases no hold. */
+export interface RevokeRequest {
+  /** The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
+   * "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token. */
+  credential: string;
+}
+
+export interface RevokeResponse {
+}
+
+/** Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
+ * Idempotent. Publish does this by itself. */
+export interface SealRequest {
+  layer: string;
+  /** as in PinRequest */
+  citedHolds: string[];
+}
+
+export interface SealResponse {
+}
+
+/** Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name. */
+export interface SetExpiryRequest {
+  token: string;
+  snapshot: string;
+  /** from now; 0 removes the expiry */
+  ttlMs: number;
+}
+
+export interface SetExpiryResponse {
+  snapshot?: Snapshot;
+}
+
+/** Makes, moves or removes a name, atomically. */
+export interface SetNameRequest {
+  token: string;
+  name: string;
+  /** empty removes the name */
+  snapshot: string;
+  /** if present, what it must point to now; empty means nothing */
+  expected?: string;
+}
+
+export interface SetNameResponse {
+  /** empty if there was no such name */
+  previous: string;
+}
+
+/** Replaces a quota. An empty one inherits everything again. Lowering a limit deletes nothing.
+ * Only for admins. */
+export interface SetQuotaRequest {
+  token: string;
+  scope?: QuotaScope;
+  quota?: Quota;
+}
+
+export interface SetQuotaResponse {
+  /** these did not answer, and get the quota when they are back */
+  pendingShards: number[];
+}
+
+/** Replaces or removes a namespace's rule. After the reply, nothing more is deleted under the
+ * earlier rule. While a shard is down the call fails with `unavailable`, although it is recorded. */
+export interface SetRetentionRequest {
+  token: string;
+  namespace: string;
+  /** absent removes the rule */
+  rule?: RetentionRule;
+}
+
+export interface SetRetentionResponse {
+}
+
+export interface Snapshot {
+  id: string;
+  head: string;
+  /** empty means "default" */
+  namespace: string;
+  labels: Record<string, string>;
+  /** a retry that comes after the deletion says so; it never publishes again */
+  deleted: boolean;
+  /** decided by the catalog; see `follows` and `copy_of` in PublishRequest */
+  createdUnixMs: number;
+  /** of the whole chain, shared layers too; only in a listing with `sizes` */
+  size: number;
+  /** the number of layers, likewise */
+  depth: number;
+  /** a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned */
+  missing: boolean;
+  /** the cluster deletes it after this time, unless it has a name; 0 is never */
+  expiresUnixMs: number;
+  /** Set only if the clocks disagreed when it was published: the latest time at which that may
+   * have been. Retention counts its age from this. */
+  latestCreatedUnixMs: number;
+  publishedBy?: Actor;
+}
+
+/** What a host may do on the strength of a hold. They come from a grant; see docs/grants.md. */
+export interface Terms {
+  /** the ID of the API key that signed the grant */
+  key: string;
+  /** the grant's */
+  token: string;
+  /** the one that the grant named, if any */
+  snapshot: string;
+  /** where the host may write; empty if it may only read */
+  namespace: string;
+  /** every snapshot that it publishes gets these */
+  labels: Record<string, string>;
+  /** the names of further labels, whose values the host may choose */
+  hostLabels: string[];
+  /** for writing */
+  deadlineUnixMs: number;
+}
+
+/** A presigned PUT (from AddLayers) or GET (from Pin), for callers with no store credentials. */
+export interface Transfer {
+  url: string;
+  headers: Record<string, string>;
+  /** A layer in parts has one request here for each part, in order, and no `url` of its own. */
+  parts: Transfer[];
+}
+
+/** What a namespace or a host uses. Shards report it every second, so it can be that much behind. */
+export interface Usage {
+  /** The layers that the namespace added, from their sealing until their deletion from the
+   * bucket, even while only other namespaces' snapshots keep them. */
+  storedBytes: number;
+  snapshots: number;
+  /** "team/app:1" belongs to "team", and a name with no slash to "default" */
+  names: number;
+  /** Layers that are not sealed. An abandoned one counts until its URLs have expired. */
+  openUploads: number;
+  /** their declared sizes */
+  openUploadBytes: number;
+  /** of a host; a fenced one counts for one more hour */
+  holders: number;
+}
+
+/** A volume is a directory of files that start as a snapshot's, and can be written. */
+export interface Volume {
+  name: string;
+  /** differs from that of any earlier volume with this name */
+  id: bigint;
+  /** its directory in the agent's mount */
+  path: string;
+  /** its latest checkpoint, or else the snapshot that it was opened from */
+  snapshot: string;
+  /** their sizes, by name */
+  files: Record<string, number>;
+  /** the file that is read-only and shared by forks, if there is one */
+  memory: string;
+  /** the number of layers in its chain */
+  depth: number;
+  /** written, and in no checkpoint yet */
+  dirtyBytes: number;
+  /** the size of its chain in the bucket */
+  storedBytes: number;
+  /** the part of that which can still be read */
+  visibleBytes: number;
+  /** why it cannot be used, if it cannot */
+  error: string;
+  /** under which it is checkpointed, if it has a grant */
+  terms?: Terms;
+}

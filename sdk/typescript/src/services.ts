@@ -1,0 +1,728 @@
+// Code generated from api/ by `make generate`. DO NOT EDIT.
+// Every call of the API, with retries but with tokens left to the caller.
+
+import { decode, type Init, type Schema } from "./codec.js";
+import type * as messages from "./messages.js";
+import type { CallOptions, Transport } from "./transport.js";
+
+export class AccessService {
+  constructor(private readonly transport: Transport) {}
+
+  async revoke(request: Init<messages.RevokeRequest>, options?: CallOptions): Promise<messages.RevokeResponse> {
+    return decode(schema, "RevokeResponse", await this.transport.call("/tidemark.v1.AccessService/Revoke", request, options));
+  }
+
+  async listRevoked(request: Init<messages.ListRevokedRequest>, options?: CallOptions): Promise<messages.ListRevokedResponse> {
+    return decode(schema, "ListRevokedResponse", await this.transport.call("/tidemark.v1.AccessService/ListRevoked", request, options));
+  }
+
+  async createApiKey(request: Init<messages.CreateApiKeyRequest>, options?: CallOptions): Promise<messages.CreateApiKeyResponse> {
+    return decode(schema, "CreateApiKeyResponse", await this.transport.call("/tidemark.v1.AccessService/CreateApiKey", request, options));
+  }
+
+  async listApiKeys(request: Init<messages.ListApiKeysRequest>, options?: CallOptions): Promise<messages.ListApiKeysResponse> {
+    return decode(schema, "ListApiKeysResponse", await this.transport.call("/tidemark.v1.AccessService/ListApiKeys", request, options));
+  }
+
+  async getCaller(request: Init<messages.GetCallerRequest>, options?: CallOptions): Promise<messages.GetCallerResponse> {
+    return decode(schema, "GetCallerResponse", await this.transport.call("/tidemark.v1.AccessService/GetCaller", request, options));
+  }
+
+  async listDenials(request: Init<messages.ListDenialsRequest>, options?: CallOptions): Promise<messages.ListDenialsResponse> {
+    return decode(schema, "ListDenialsResponse", await this.transport.call("/tidemark.v1.AccessService/ListDenials", request, options));
+  }
+}
+
+export class AgentService {
+  constructor(private readonly transport: Transport) {}
+
+  async openVolume(request: Init<messages.OpenVolumeRequest>, options?: CallOptions): Promise<messages.OpenVolumeResponse> {
+    return decode(schema, "OpenVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/OpenVolume", request, options));
+  }
+
+  async createVolume(request: Init<messages.CreateVolumeRequest>, options?: CallOptions): Promise<messages.CreateVolumeResponse> {
+    return decode(schema, "CreateVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CreateVolume", request, options));
+  }
+
+  async extendVolume(request: Init<messages.ExtendVolumeRequest>, options?: CallOptions): Promise<messages.ExtendVolumeResponse> {
+    return decode(schema, "ExtendVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/ExtendVolume", request, options));
+  }
+
+  async prepareQemu(request: Init<messages.PrepareQemuRequest>, options?: CallOptions): Promise<messages.PrepareQemuResponse> {
+    return decode(schema, "PrepareQemuResponse", await this.transport.call("/tidemark.v1.AgentService/PrepareQemu", request, options));
+  }
+
+  async checkpointVolume(request: Init<messages.CheckpointVolumeRequest>, options?: CallOptions): Promise<messages.CheckpointVolumeResponse> {
+    return decode(schema, "CheckpointVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, options));
+  }
+
+  async closeVolume(request: Init<messages.CloseVolumeRequest>, options?: CallOptions): Promise<messages.CloseVolumeResponse> {
+    return decode(schema, "CloseVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CloseVolume", request, options));
+  }
+
+  async listVolumes(request: Init<messages.ListVolumesRequest>, options?: CallOptions): Promise<messages.ListVolumesResponse> {
+    return decode(schema, "ListVolumesResponse", await this.transport.call("/tidemark.v1.AgentService/ListVolumes", request, options));
+  }
+
+  async getAgentStatus(request: Init<messages.GetAgentStatusRequest>, options?: CallOptions): Promise<messages.GetAgentStatusResponse> {
+    return decode(schema, "GetAgentStatusResponse", await this.transport.call("/tidemark.v1.AgentService/GetAgentStatus", request, options));
+  }
+}
+
+export class RepositoryService {
+  constructor(private readonly transport: Transport) {}
+
+  async registerHost(request: Init<messages.RegisterHostRequest>, options?: CallOptions): Promise<messages.RegisterHostResponse> {
+    return decode(schema, "RegisterHostResponse", await this.transport.call("/tidemark.v1.RepositoryService/RegisterHost", request, options));
+  }
+
+  async listHolders(request: Init<messages.ListHoldersRequest>, options?: CallOptions): Promise<messages.ListHoldersResponse> {
+    return decode(schema, "ListHoldersResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListHolders", request, options));
+  }
+
+  async heartbeat(request: Init<messages.HeartbeatRequest>, options?: CallOptions): Promise<messages.HeartbeatResponse> {
+    return decode(schema, "HeartbeatResponse", await this.transport.call("/tidemark.v1.RepositoryService/Heartbeat", request, options));
+  }
+
+  async fenceHost(request: Init<messages.FenceHostRequest>, options?: CallOptions): Promise<messages.FenceHostResponse> {
+    return decode(schema, "FenceHostResponse", await this.transport.call("/tidemark.v1.RepositoryService/FenceHost", request, options));
+  }
+
+  async pin(request: Init<messages.PinRequest>, options?: CallOptions): Promise<messages.PinResponse> {
+    return decode(schema, "PinResponse", await this.transport.call("/tidemark.v1.RepositoryService/Pin", request, options));
+  }
+
+  async getHold(request: Init<messages.GetHoldRequest>, options?: CallOptions): Promise<messages.GetHoldResponse> {
+    return decode(schema, "GetHoldResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetHold", request, options));
+  }
+
+  async release(request: Init<messages.ReleaseRequest>, options?: CallOptions): Promise<messages.ReleaseResponse> {
+    return decode(schema, "ReleaseResponse", await this.transport.call("/tidemark.v1.RepositoryService/Release", request, options));
+  }
+
+  async listHolds(request: Init<messages.ListHoldsRequest>, options?: CallOptions): Promise<messages.ListHoldsResponse> {
+    return decode(schema, "ListHoldsResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListHolds", request, options));
+  }
+
+  async addLayers(request: Init<messages.AddLayersRequest>, options?: CallOptions): Promise<messages.AddLayersResponse> {
+    return decode(schema, "AddLayersResponse", await this.transport.call("/tidemark.v1.RepositoryService/AddLayers", request, options));
+  }
+
+  async seal(request: Init<messages.SealRequest>, options?: CallOptions): Promise<messages.SealResponse> {
+    return decode(schema, "SealResponse", await this.transport.call("/tidemark.v1.RepositoryService/Seal", request, options));
+  }
+
+  async getLayer(request: Init<messages.GetLayerRequest>, options?: CallOptions): Promise<messages.GetLayerResponse> {
+    return decode(schema, "GetLayerResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetLayer", request, options));
+  }
+
+  async publish(request: Init<messages.PublishRequest>, options?: CallOptions): Promise<messages.PublishResponse> {
+    return decode(schema, "PublishResponse", await this.transport.call("/tidemark.v1.RepositoryService/Publish", request, options));
+  }
+
+  async deleteSnapshot(request: Init<messages.DeleteSnapshotRequest>, options?: CallOptions): Promise<messages.DeleteSnapshotResponse> {
+    return decode(schema, "DeleteSnapshotResponse", await this.transport.call("/tidemark.v1.RepositoryService/DeleteSnapshot", request, options));
+  }
+
+  async getSnapshot(request: Init<messages.GetSnapshotRequest>, options?: CallOptions): Promise<messages.GetSnapshotResponse> {
+    return decode(schema, "GetSnapshotResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetSnapshot", request, options));
+  }
+
+  async listSnapshots(request: Init<messages.ListSnapshotsRequest>, options?: CallOptions): Promise<messages.ListSnapshotsResponse> {
+    return decode(schema, "ListSnapshotsResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListSnapshots", request, options));
+  }
+
+  async setName(request: Init<messages.SetNameRequest>, options?: CallOptions): Promise<messages.SetNameResponse> {
+    return decode(schema, "SetNameResponse", await this.transport.call("/tidemark.v1.RepositoryService/SetName", request, options));
+  }
+
+  async getName(request: Init<messages.GetNameRequest>, options?: CallOptions): Promise<messages.GetNameResponse> {
+    return decode(schema, "GetNameResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetName", request, options));
+  }
+
+  async listNames(request: Init<messages.ListNamesRequest>, options?: CallOptions): Promise<messages.ListNamesResponse> {
+    return decode(schema, "ListNamesResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListNames", request, options));
+  }
+
+  async getTopology(request: Init<messages.GetTopologyRequest>, options?: CallOptions): Promise<messages.GetTopologyResponse> {
+    return decode(schema, "GetTopologyResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetTopology", request, options));
+  }
+}
+
+export class TenantService {
+  constructor(private readonly transport: Transport) {}
+
+  async listNamespaces(request: Init<messages.ListNamespacesRequest>, options?: CallOptions): Promise<messages.ListNamespacesResponse> {
+    return decode(schema, "ListNamespacesResponse", await this.transport.call("/tidemark.v1.TenantService/ListNamespaces", request, options));
+  }
+
+  async getNamespace(request: Init<messages.GetNamespaceRequest>, options?: CallOptions): Promise<messages.GetNamespaceResponse> {
+    return decode(schema, "GetNamespaceResponse", await this.transport.call("/tidemark.v1.TenantService/GetNamespace", request, options));
+  }
+
+  async getQuota(request: Init<messages.GetQuotaRequest>, options?: CallOptions): Promise<messages.GetQuotaResponse> {
+    return decode(schema, "GetQuotaResponse", await this.transport.call("/tidemark.v1.TenantService/GetQuota", request, options));
+  }
+
+  async setQuota(request: Init<messages.SetQuotaRequest>, options?: CallOptions): Promise<messages.SetQuotaResponse> {
+    return decode(schema, "SetQuotaResponse", await this.transport.call("/tidemark.v1.TenantService/SetQuota", request, options));
+  }
+
+  async setRetention(request: Init<messages.SetRetentionRequest>, options?: CallOptions): Promise<messages.SetRetentionResponse> {
+    return decode(schema, "SetRetentionResponse", await this.transport.call("/tidemark.v1.TenantService/SetRetention", request, options));
+  }
+
+  async planRetention(request: Init<messages.PlanRetentionRequest>, options?: CallOptions): Promise<messages.PlanRetentionResponse> {
+    return decode(schema, "PlanRetentionResponse", await this.transport.call("/tidemark.v1.TenantService/PlanRetention", request, options));
+  }
+
+  async setExpiry(request: Init<messages.SetExpiryRequest>, options?: CallOptions): Promise<messages.SetExpiryResponse> {
+    return decode(schema, "SetExpiryResponse", await this.transport.call("/tidemark.v1.TenantService/SetExpiry", request, options));
+  }
+}
+
+const schema: Schema = {
+  Actor: {
+    credential: { type: "string" },
+    name: { type: "string" },
+    holder: { type: "string" },
+    grantedBy: { type: "string" },
+  },
+  AddLayersRequest: {
+    token: { type: "string" },
+    holder: { type: "string" },
+    parent: { type: "string" },
+    layers: { type: "LayerSpec", shape: "list" },
+    presign: { type: "boolean" },
+    hold: { type: "string" },
+    namespace: { type: "string" },
+    grant: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+    caller: { type: "Caller", shape: "optional" },
+    encryptionKey: { type: "Uint8Array" },
+  },
+  AddLayersResponse: {
+    hold: { type: "Hold", shape: "optional" },
+    layers: { type: "Layer", shape: "list" },
+  },
+  ApiKey: {
+    id: { type: "string" },
+    name: { type: "string" },
+    read: { type: "string", shape: "list" },
+    write: { type: "string", shape: "list" },
+    signsGrants: { type: "boolean" },
+    admin: { type: "boolean" },
+    expiresUnixMs: { type: "number" },
+    revoked: { type: "boolean" },
+  },
+  Caller: {
+    credential: { type: "string" },
+    name: { type: "string" },
+    role: { type: "string" },
+    read: { type: "string", shape: "list" },
+    write: { type: "string", shape: "list" },
+    signsGrants: { type: "boolean" },
+  },
+  CheckpointVolumeRequest: {
+    name: { type: "string" },
+    token: { type: "string" },
+    namespace: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    last: { type: "boolean" },
+    ttlMs: { type: "number" },
+    firecracker: { type: "Firecracker", shape: "optional" },
+    qemu: { type: "Qemu", shape: "optional" },
+    noVm: { type: "NoVm", shape: "optional" },
+  },
+  CheckpointVolumeResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+    pauseUs: { type: "number" },
+    dirtyMemoryBytes: { type: "number" },
+  },
+  CloseVolumeRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+  },
+  CloseVolumeResponse: {
+    wasOpen: { type: "boolean" },
+  },
+  CreateApiKeyRequest: {
+    key: { type: "ApiKey", shape: "optional" },
+  },
+  CreateApiKeyResponse: {
+    key: { type: "ApiKey", shape: "optional" },
+    secret: { type: "string" },
+  },
+  CreateVolumeRequest: {
+    name: { type: "string" },
+    files: { type: "number", shape: "map" },
+    memory: { type: "string", shape: "optional" },
+    grant: { type: "string" },
+  },
+  CreateVolumeResponse: {
+    volume: { type: "Volume", shape: "optional" },
+  },
+  DeleteSnapshotRequest: {
+    snapshot: { type: "string" },
+    replacedBy: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  DeleteSnapshotResponse: {
+    replacedBy: { type: "string" },
+    unknown: { type: "boolean" },
+  },
+  Denial: {
+    unixMs: { type: "number" },
+    who: { type: "Actor", shape: "optional" },
+    call: { type: "string" },
+    why: { type: "string" },
+    count: { type: "number" },
+  },
+  ExtendVolumeRequest: {
+    name: { type: "string" },
+    grant: { type: "string" },
+  },
+  ExtendVolumeResponse: {
+    volume: { type: "Volume", shape: "optional" },
+  },
+  FenceHostRequest: {
+    holder: { type: "string" },
+    reason: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  FenceHostResponse: {
+  },
+  Firecracker: {
+    socket: { type: "string" },
+    directory: { type: "string" },
+  },
+  GetAgentStatusRequest: {
+  },
+  GetAgentStatusResponse: {
+    version: { type: "string" },
+    holder: { type: "string" },
+    mount: { type: "string" },
+    serverPid: { type: "number" },
+    volumes: { type: "number" },
+    residentBytes: { type: "number" },
+    lacks: { type: "string", shape: "list" },
+    problems: { type: "Problem", shape: "list" },
+  },
+  GetCallerRequest: {
+  },
+  GetCallerResponse: {
+    caller: { type: "Caller", shape: "optional" },
+    grants: { type: "boolean" },
+  },
+  GetHoldRequest: {
+    hold: { type: "string" },
+    proof: { type: "Uint8Array" },
+    countShared: { type: "boolean" },
+  },
+  GetHoldResponse: {
+    hold: { type: "Hold", shape: "optional" },
+    chain: { type: "Layer", shape: "list" },
+    renewal: { type: "Renewal", shape: "optional" },
+    unconfirmed: { type: "boolean" },
+    sharedLayers: { type: "number" },
+    encryptionKey: { type: "Uint8Array" },
+  },
+  GetLayerRequest: {
+    layer: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+  },
+  GetLayerResponse: {
+    layer: { type: "Layer", shape: "optional" },
+  },
+  GetNameRequest: {
+    name: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+  },
+  GetNameResponse: {
+    snapshot: { type: "string" },
+  },
+  GetNamespaceRequest: {
+    namespace: { type: "string" },
+    fresh: { type: "boolean" },
+  },
+  GetNamespaceResponse: {
+    namespace: { type: "Namespace", shape: "optional" },
+  },
+  GetQuotaRequest: {
+    scope: { type: "QuotaScope", shape: "optional" },
+  },
+  GetQuotaResponse: {
+    own: { type: "Quota", shape: "optional" },
+    inForce: { type: "Quota", shape: "optional" },
+    usage: { type: "Usage", shape: "optional" },
+  },
+  GetSnapshotRequest: {
+    snapshot: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+  },
+  GetSnapshotResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+    chain: { type: "Layer", shape: "list" },
+  },
+  GetTopologyRequest: {
+  },
+  GetTopologyResponse: {
+    repository: { type: "string" },
+    nodes: { type: "string", shape: "list" },
+    leaders: { type: "string", shape: "list" },
+    nowUnixMs: { type: "number" },
+  },
+  HeartbeatRequest: {
+    holder: { type: "string" },
+  },
+  HeartbeatResponse: {
+    intervalMs: { type: "number" },
+  },
+  Hold: {
+    id: { type: "string" },
+    holder: { type: "string" },
+    layer: { type: "string" },
+    token: { type: "string" },
+    released: { type: "boolean" },
+    terms: { type: "Terms", shape: "optional" },
+  },
+  Holder: {
+    id: { type: "string" },
+    host: { type: "string" },
+    bootId: { type: "string" },
+    fenced: { type: "boolean" },
+    fenceReason: { type: "string" },
+    fencedUnixMs: { type: "number" },
+    watched: { type: "boolean" },
+    unheardMs: { type: "number" },
+    suspect: { type: "boolean" },
+    suspectSinceUnixMs: { type: "number" },
+    notFencedBecause: { type: "string" },
+    fencedBy: { type: "Actor", shape: "optional" },
+  },
+  Layer: {
+    id: { type: "string" },
+    parent: { type: "string" },
+    spec: { type: "LayerSpec", shape: "optional" },
+    state: { type: "string", zero: "LAYER_STATE_UNSPECIFIED" },
+    key: { type: "string" },
+    transfer: { type: "Transfer", shape: "optional" },
+  },
+  LayerSpec: {
+    kind: { type: "string" },
+    size: { type: "number" },
+    sha256: { type: "string" },
+    partSize: { type: "number" },
+    partSha256: { type: "string", shape: "list" },
+  },
+  ListApiKeysRequest: {
+    pageToken: { type: "string" },
+  },
+  ListApiKeysResponse: {
+    keys: { type: "ApiKey", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListDenialsRequest: {
+    sinceUnixMs: { type: "number" },
+  },
+  ListDenialsResponse: {
+    denials: { type: "Denial", shape: "list" },
+  },
+  ListHoldersRequest: {
+    host: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+  },
+  ListHoldersResponse: {
+    holders: { type: "Holder", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListHoldsRequest: {
+    holder: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+  },
+  ListHoldsResponse: {
+    holds: { type: "Hold", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListNamesRequest: {
+    prefix: { type: "string" },
+    snapshot: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+  },
+  ListNamesResponse: {
+    names: { type: "Name", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListNamespacesRequest: {
+    prefix: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+    namespaces: { type: "string", shape: "list" },
+  },
+  ListNamespacesResponse: {
+    namespaces: { type: "Namespace", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListRevokedRequest: {
+  },
+  ListRevokedResponse: {
+    credentials: { type: "string", shape: "list" },
+  },
+  ListSnapshotsRequest: {
+    namespace: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    sizes: { type: "boolean" },
+    withMissing: { type: "boolean" },
+    onlyIfIntact: { type: "boolean" },
+  },
+  ListSnapshotsResponse: {
+    snapshots: { type: "Snapshot", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
+  ListVolumesRequest: {
+  },
+  ListVolumesResponse: {
+    volumes: { type: "Volume", shape: "list" },
+  },
+  Name: {
+    name: { type: "string" },
+    snapshot: { type: "string" },
+  },
+  Namespace: {
+    name: { type: "string" },
+    usage: { type: "Usage", shape: "optional" },
+    quota: { type: "Quota", shape: "optional" },
+    retention: { type: "RetentionRule", shape: "optional" },
+  },
+  NoVm: {
+  },
+  OpenVolumeRequest: {
+    name: { type: "string" },
+    snapshot: { type: "string" },
+    memory: { type: "string", shape: "optional" },
+    vmm: { type: "string" },
+    force: { type: "boolean" },
+    grant: { type: "string" },
+    forkOf: { type: "string" },
+  },
+  OpenVolumeResponse: {
+    volume: { type: "Volume", shape: "optional" },
+  },
+  PackedChain: {
+    repository: { type: "string" },
+    shards: { type: "number", shape: "list" },
+    serials: { type: "number", shape: "list" },
+    kindNames: { type: "string", shape: "list" },
+    kinds: { type: "number", shape: "list" },
+    sizes: { type: "number", shape: "list" },
+    sha256s: { type: "Uint8Array" },
+    partSizes: { type: "number", shape: "list" },
+  },
+  PackedURLs: {
+    prefixes: { type: "string", shape: "list" },
+    queries: { type: "string", shape: "list" },
+    places: { type: "number", shape: "list" },
+    signatures: { type: "Uint8Array" },
+  },
+  PinRequest: {
+    token: { type: "string" },
+    holder: { type: "string" },
+    snapshot: { type: "string", shape: "optional" },
+    layer: { type: "string", shape: "optional" },
+    presign: { type: "boolean" },
+    packUrls: { type: "boolean" },
+    packed: { type: "boolean" },
+    grant: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+    caller: { type: "Caller", shape: "optional" },
+    encryptionKey: { type: "Uint8Array" },
+  },
+  PinResponse: {
+    hold: { type: "Hold", shape: "optional" },
+    chain: { type: "Layer", shape: "list" },
+    renewal: { type: "Renewal", shape: "optional" },
+    packedUrls: { type: "PackedURLs", shape: "optional" },
+    packedChain: { type: "PackedChain", shape: "optional" },
+    encryptionKey: { type: "Uint8Array" },
+  },
+  PlanRetentionRequest: {
+    namespace: { type: "string" },
+    rule: { type: "RetentionRule", shape: "optional" },
+  },
+  PlanRetentionResponse: {
+    examined: { type: "number" },
+    byRule: { type: "number" },
+    byExpiry: { type: "number" },
+    named: { type: "number" },
+    snapshots: { type: "Snapshot", shape: "list" },
+    incomplete: { type: "boolean" },
+  },
+  PrepareQemuRequest: {
+    name: { type: "string" },
+    version: { type: "string" },
+    force: { type: "boolean" },
+  },
+  PrepareQemuResponse: {
+    memory: { type: "string" },
+    memoryBytes: { type: "number" },
+    socket: { type: "string" },
+    state: { type: "string" },
+  },
+  Problem: {
+    kind: { type: "string" },
+    what: { type: "string" },
+    advice: { type: "string" },
+  },
+  PublishRequest: {
+    token: { type: "string" },
+    holder: { type: "string" },
+    head: { type: "string" },
+    namespace: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    follows: { type: "string" },
+    copyOf: { type: "string" },
+    ttlMs: { type: "number" },
+    citedHolds: { type: "string", shape: "list" },
+    caller: { type: "Caller", shape: "optional" },
+    encryptionKey: { type: "Uint8Array" },
+  },
+  PublishResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+  },
+  Qemu: {
+    socket: { type: "string" },
+  },
+  Quota: {
+    bytes: { type: "number", shape: "optional" },
+    snapshots: { type: "number", shape: "optional" },
+    names: { type: "number", shape: "optional" },
+    openUploads: { type: "number", shape: "optional" },
+    holders: { type: "number", shape: "optional" },
+  },
+  QuotaScope: {
+    namespace: { type: "string", shape: "optional" },
+    host: { type: "string", shape: "optional" },
+    namespaceDefault: { type: "boolean", shape: "optional" },
+    hostDefault: { type: "boolean", shape: "optional" },
+  },
+  RegisterHostRequest: {
+    host: { type: "string" },
+    bootId: { type: "string" },
+  },
+  RegisterHostResponse: {
+    holder: { type: "string" },
+  },
+  ReleaseRequest: {
+    hold: { type: "string" },
+  },
+  ReleaseResponse: {
+  },
+  Renewal: {
+    afterMs: { type: "number" },
+    proof: { type: "Uint8Array" },
+  },
+  RetentionRule: {
+    labels: { type: "string", shape: "map" },
+    olderThanMs: { type: "number" },
+    keepLast: { type: "number" },
+    perLabel: { type: "string" },
+  },
+  RevokeRequest: {
+    credential: { type: "string" },
+  },
+  RevokeResponse: {
+  },
+  SealRequest: {
+    layer: { type: "string" },
+    citedHolds: { type: "string", shape: "list" },
+  },
+  SealResponse: {
+  },
+  SetExpiryRequest: {
+    token: { type: "string" },
+    snapshot: { type: "string" },
+    ttlMs: { type: "number" },
+  },
+  SetExpiryResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+  },
+  SetNameRequest: {
+    token: { type: "string" },
+    name: { type: "string" },
+    snapshot: { type: "string" },
+    expected: { type: "string", shape: "optional" },
+  },
+  SetNameResponse: {
+    previous: { type: "string" },
+  },
+  SetQuotaRequest: {
+    token: { type: "string" },
+    scope: { type: "QuotaScope", shape: "optional" },
+    quota: { type: "Quota", shape: "optional" },
+  },
+  SetQuotaResponse: {
+    pendingShards: { type: "number", shape: "list" },
+  },
+  SetRetentionRequest: {
+    token: { type: "string" },
+    namespace: { type: "string" },
+    rule: { type: "RetentionRule", shape: "optional" },
+  },
+  SetRetentionResponse: {
+  },
+  Snapshot: {
+    id: { type: "string" },
+    head: { type: "string" },
+    namespace: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    deleted: { type: "boolean" },
+    createdUnixMs: { type: "number" },
+    size: { type: "number" },
+    depth: { type: "number" },
+    missing: { type: "boolean" },
+    expiresUnixMs: { type: "number" },
+    latestCreatedUnixMs: { type: "number" },
+    publishedBy: { type: "Actor", shape: "optional" },
+  },
+  Terms: {
+    key: { type: "string" },
+    token: { type: "string" },
+    snapshot: { type: "string" },
+    namespace: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    hostLabels: { type: "string", shape: "list" },
+    deadlineUnixMs: { type: "number" },
+  },
+  Transfer: {
+    url: { type: "string" },
+    headers: { type: "string", shape: "map" },
+    parts: { type: "Transfer", shape: "list" },
+  },
+  Usage: {
+    storedBytes: { type: "number" },
+    snapshots: { type: "number" },
+    names: { type: "number" },
+    openUploads: { type: "number" },
+    openUploadBytes: { type: "number" },
+    holders: { type: "number" },
+  },
+  Volume: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    path: { type: "string" },
+    snapshot: { type: "string" },
+    files: { type: "number", shape: "map" },
+    memory: { type: "string" },
+    depth: { type: "number" },
+    dirtyBytes: { type: "number" },
+    storedBytes: { type: "number" },
+    visibleBytes: { type: "number" },
+    error: { type: "string" },
+    terms: { type: "Terms", shape: "optional" },
+  },
+};

@@ -1,0 +1,164 @@
+// Repeats a request, unchanged, until its answer is final or its time is up.
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { encode } from "./codec.js";
+import type { Endpoint, Reply } from "./endpoint.js";
+import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+
+export interface CallOptions {
+  /** How long to keep trying, in place of the client's own setting. */
+  timeoutMs?: number;
+  /** Gives up the call, which may still take effect. */
+  signal?: AbortSignal;
+}
+
+export interface TokenOptions extends CallOptions {
+  /** The token of an earlier call whose outcome is open, to repeat that call. */
+  token?: string;
+}
+
+export interface Limits {
+  timeoutMs: number;
+  /** How long the first try of a call may take. It doubles whenever it runs out. */
+  tryTimeoutMs: number;
+  /** A call ends early if no connection can be made for this long. */
+  maxAbsenceMs: number;
+}
+
+const firstPauseMs = 10;
+const longestPauseMs = 1000;
+const longestTimerMs = 2 ** 31 - 1;
+// These calls read a whole namespace, so a long silence does not show that their node is stuck.
+const longCalls = /\/PlanRetention$/;
+// Connect gives these codes to errors that leave the outcome open.
+const openCodes = ["unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown"];
+
+class TryTimeout extends Error {}
+
+/** Calls go to one endpoint for as long as it answers, and then to the next. */
+export class Transport {
+  readonly #endpoints: readonly Endpoint[];
+  readonly #limits: Limits;
+  #preferred: number;
+  #hasAnswered = false;
+
+  constructor(endpoints: readonly Endpoint[], limits: Limits) {
+    this.#endpoints = endpoints;
+    this.#limits = limits;
+    this.#preferred = Math.floor(Math.random() * endpoints.length);
+  }
+
+  async call(procedure: string, request: object, options: CallOptions = {}): Promise<unknown> {
+    try {
+      return JSON.parse(await this.#deliver(procedure, request, options));
+    } catch (error) {
+      if (error instanceof TidemarkError && "token" in request && typeof request.token === "string") error.token = request.token;
+      throw error;
+    }
+  }
+
+  close(): void {
+    for (const endpoint of this.#endpoints) endpoint.close();
+  }
+
+  async #deliver(procedure: string, request: object, { timeoutMs, signal }: CallOptions): Promise<string> {
+    const body = encode(request);
+    let lastReached = performance.now();
+    const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs);
+    let tryTimeoutMs = longCalls.test(procedure) ? Infinity : this.#limits.tryTimeoutMs;
+    let pauseMs = firstPauseMs;
+    let at = this.#preferred;
+    const failures = new Map<Endpoint, Error>();
+    for (;;) {
+      signal?.throwIfAborted();
+      const endpoint = this.#endpoints[at] as Endpoint;
+      let failure: NodeJS.ErrnoException;
+      try {
+        const reply = await this.#try(endpoint, procedure, body, Math.min(tryTimeoutMs, deadline - performance.now()), signal);
+        this.#preferred = at;
+        return reply;
+      } catch (error) {
+        signal?.throwIfAborted();
+        if (isFinal(error)) throw error;
+        failure = error as Error;
+      }
+      failures.set(endpoint, failure);
+      this.#throwIfMisconfigured([...failures.values()]);
+      if (failure instanceof TryTimeout) tryTimeoutMs *= 2;
+      if (failure.syscall !== "connect") lastReached = performance.now();
+      at = (at + 1) % this.#endpoints.length;
+      this.#preferred = at;
+      // Another node may do better at once, unless the cluster itself has asked for a pause.
+      if (failures.size === this.#endpoints.length || hasReason(failure, "unavailable", "overloaded")) {
+        const waitMs = Math.max(Math.min((pauseMs * (1 + Math.random())) / 2, deadline - performance.now()), 0);
+        await sleep(waitMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
+        pauseMs = Math.min(pauseMs * 1.5, longestPauseMs);
+      }
+      if (performance.now() >= Math.min(deadline, lastReached + this.#limits.maxAbsenceMs)) {
+        const reason = hasReason(failure, "overloaded") ? "overloaded" : "unavailable";
+        const message = `${reason}: gave up without an answer; ${endpoint.name} last said: ${failure.message}`;
+        throw new TidemarkError(reason, message, { cause: failure });
+      }
+    }
+  }
+
+  async #try(endpoint: Endpoint, procedure: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<string> {
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    const timer = setTimeout(abort, Math.max(Math.min(timeoutMs, longestTimerMs), 1));
+    signal?.addEventListener("abort", abort);
+    let reply: Reply;
+    try {
+      reply = await endpoint.post(procedure, body, controller.signal);
+    } catch (error) {
+      throw controller.signal.aborted ? new TryTimeout("no reply in time") : error;
+    } finally {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", abort);
+    }
+    this.#hasAnswered = true;
+    if (reply.status !== 200) throw refusal(reply);
+    return reply.body;
+  }
+
+  // One bad node is passed over, and a client that has worked outlasts a botched change of certificates.
+  #throwIfMisconfigured(failures: Error[]): void {
+    const mistakes = failures.filter((failure) => failure instanceof ConfigurationError);
+    const allTried = failures.length === this.#endpoints.length;
+    if (allTried && !this.#hasAnswered && 2 * mistakes.length > failures.length) throw mistakes[0];
+  }
+}
+
+function isFinal(error: unknown): boolean {
+  return error instanceof TidemarkError && !(error instanceof ConfigurationError) && !hasReason(error, "unavailable", "overloaded");
+}
+
+interface ConnectError {
+  code?: string;
+  message?: string;
+  details?: { type?: string }[];
+}
+
+function parseError(body: string): ConnectError {
+  try {
+    return (JSON.parse(body) as ConnectError | null) ?? {};
+  } catch {
+    return {};
+  }
+}
+
+function refusal({ status, body }: Reply): TidemarkError {
+  const { code, message = code ?? "", details = [] } = parseError(body);
+  if (code === undefined) {
+    // It is from a proxy, or the node does not serve that call.
+    const reason = status >= 500 || status === 408 || status === 429 ? "unavailable" : "unimplemented";
+    return new TidemarkError(reason, `${reason}: HTTP ${status}: ${body.slice(0, 200).trim()}`);
+  }
+  if (details.some((detail) => detail.type === "tidemark.v1.ErrorDetail")) {
+    return new TidemarkError(message.slice(0, message.indexOf(":")), message);
+  }
+  if (openCodes.includes(code)) return new TidemarkError("unavailable", message);
+  // With no reason, this code means that the request is too large.
+  return new TidemarkError(code === "resource_exhausted" ? "invalid_argument" : code, message);
+}
