@@ -182,6 +182,11 @@ alerts: ## Test the alert rules with promtool, which it installs from Debian
 	@command -v promtool >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
 	promtool test rules deploy/alerts_test.yml
 
+.PHONY: dashboard
+dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, as it scrapes a cluster
+	@command -v prometheus >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
+	go test -tags browser -count=1 -run Dashboard ./test
+
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant
 
@@ -224,7 +229,7 @@ release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
 	deploy/notices.sh > dist/NOTICES
 	for kind in deb rpm; do VERSION=$(VERSION) GOARCH=$(GOARCH) .tools/nfpm package -f deploy/nfpm.yaml -p $$kind -t dist || exit; done
-	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml
+	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml prometheus.yml grafana.json
 	cd dist && sha256sum *.deb *.rpm *.tar.gz > SHA256SUMS
 	$(MAKE) sdk
 

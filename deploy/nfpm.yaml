@@ -12,6 +12,8 @@ contents:
   - {src: deploy/tidemark-agent.service, dst: /usr/lib/systemd/system/tidemark-agent.service}
   - {src: deploy/agent.env, dst: /etc/tidemark/agent.env, type: config|noreplace}
   - {src: deploy/alerts.yml, dst: /usr/share/tidemark/alerts.yml}
+  - {src: deploy/prometheus.yml, dst: /usr/share/tidemark/prometheus.yml}
+  - {src: deploy/grafana.json, dst: /usr/share/tidemark/grafana.json}
   - {src: dist/completion.bash, dst: /usr/share/bash-completion/completions/tidemark}
   - {src: dist/completion.fish, dst: /usr/share/fish/vendor_completions.d/tidemark.fish}
   - {src: dist/completion.zsh, dst: /usr/share/zsh/vendor-completions/_tidemark, packager: deb}

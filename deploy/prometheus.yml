@@ -1,0 +1,14 @@
+# How to scrape a cluster that has TLS. The alerts and the dashboard expect one job for each cluster.
+global:
+  scrape_interval: 15s
+rule_files:
+  - /usr/share/tidemark/alerts.yml
+scrape_configs:
+  - job_name: tidemark
+    scheme: https
+    tls_config:
+      ca_file: /etc/prometheus/authority.crt
+      cert_file: /etc/prometheus/tidemark.pem # a credential from `tidemark certs issue`
+      key_file: /etc/prometheus/tidemark.pem
+    static_configs:
+      - targets: [catalog-1:7401, catalog-2:7401, catalog-3:7401]
