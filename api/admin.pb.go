@@ -32,6 +32,7 @@ const (
 	OwnershipState_OWNERSHIP_STATE_OWNER       OwnershipState = 3
 	OwnershipState_OWNERSHIP_STATE_MISSING     OwnershipState = 4 // a bucket says that it has no record; nothing is deleted
 	OwnershipState_OWNERSHIP_STATE_FOREIGN     OwnershipState = 5 // a record is of another history; nothing is granted or deleted
+	OwnershipState_OWNERSHIP_STATE_STALE       OwnershipState = 6 // a bucket lacks a record that it had confirmed, so it is a copy; no layer is made or deleted
 )
 
 // Enum value maps for OwnershipState.
@@ -43,6 +44,7 @@ var (
 		3: "OWNERSHIP_STATE_OWNER",
 		4: "OWNERSHIP_STATE_MISSING",
 		5: "OWNERSHIP_STATE_FOREIGN",
+		6: "OWNERSHIP_STATE_STALE",
 	}
 	OwnershipState_value = map[string]int32{
 		"OWNERSHIP_STATE_UNSPECIFIED": 0,
@@ -51,6 +53,7 @@ var (
 		"OWNERSHIP_STATE_OWNER":       3,
 		"OWNERSHIP_STATE_MISSING":     4,
 		"OWNERSHIP_STATE_FOREIGN":     5,
+		"OWNERSHIP_STATE_STALE":       6,
 	}
 )
 
@@ -636,7 +639,7 @@ func (x *Ownership) GetConfirmed() bool {
 	return false
 }
 
-// Lets a shard replace records that are foreign or missing. It then recovers, as after a forced
+// Lets a shard replace records that are foreign, missing or stale. It then recovers, as after a forced
 // start. It changes nothing on a shard that needs no takeover.
 type TakeOverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2015,14 +2018,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x18\n" +
 	"\apublish\x18\x04 \x01(\bR\apublish\"7\n" +
 	"\x12LoadFillerResponse\x12!\n" +
-	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*\xc2\x01\n" +
+	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*\xdd\x01\n" +
 	"\x0eOwnershipState\x12\x1f\n" +
 	"\x1bOWNERSHIP_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19OWNERSHIP_STATE_UNCHECKED\x10\x01\x12\x1b\n" +
 	"\x17OWNERSHIP_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15OWNERSHIP_STATE_OWNER\x10\x03\x12\x1b\n" +
 	"\x17OWNERSHIP_STATE_MISSING\x10\x04\x12\x1b\n" +
-	"\x17OWNERSHIP_STATE_FOREIGN\x10\x05*V\n" +
+	"\x17OWNERSHIP_STATE_FOREIGN\x10\x05\x12\x19\n" +
+	"\x15OWNERSHIP_STATE_STALE\x10\x06*V\n" +
 	"\x04Duty\x12\x14\n" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +

@@ -45,6 +45,8 @@ func Check(model, changed string) Result {
 		return explore(newRefence(), refenceNext, refenceClean)
 	case "serial":
 		return explore(newSerial(), serialNext, serialClean)
+	case "stale":
+		return explore(newStale(), staleNext, staleClean)
 	case "block":
 		return explore(newBlock(), blockNext, blockClean)
 	}

@@ -22,7 +22,7 @@ func init() {
 because any of them may hold the only copy of a write. Force-start ends the wait:
 the best log in reach becomes the truth, and the absent replicas are given up.
 
-A shard whose ownership record is of another history, or is gone, is stopped by
+A shard whose ownership record is of another history, stale or gone is stopped by
 that. Force-start shows the records, and lets the shard take over exactly those.
 
 Bring the missing nodes back instead, if you can. If you cannot, make sure that

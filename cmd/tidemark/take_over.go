@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 const takeOverPlan = `
@@ -33,11 +34,14 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 	var requests []*api.TakeOverRequest
 	for id, shard := range shards {
 		owner := shard.Collector.GetOwnership()
-		if !wanted(ids.Shard(id)) || !stoppedByRecord(owner) {
+		if !wanted(ids.Shard(id)) || !ownership.NeedsTakeover(owner.GetState()) {
 			continue
 		}
 		requests = append(requests, &api.TakeOverRequest{Shard: uint32(id), Records: owner.Records})
 		fmt.Fprintf(&plan, "Shard %d, which knows %d snapshots and %d layers, takes over:\n", id, shard.Collector.Snapshots, shard.Collector.Layers)
+		if owner.State == api.OwnershipState_OWNERSHIP_STATE_STALE {
+			plan.WriteString("  a bucket that is OLDER than the catalog, and lacks the layers that were stored since;\n")
+		}
 		for bucket, record := range owner.Records {
 			fmt.Fprintf(&plan, "  in store %d, the record %q\n", bucket+1, record)
 		}
@@ -54,11 +58,6 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 		}
 		return nil
 	})
-}
-
-func stoppedByRecord(owner *api.Ownership) bool {
-	state := owner.GetState()
-	return state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN || state == api.OwnershipState_OWNERSHIP_STATE_MISSING
 }
 
 // awaitVerdicts returns every shard's status, once those that were just forced have

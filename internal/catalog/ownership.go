@@ -26,6 +26,7 @@ var (
 // These say why a shard may not write its record yet.
 var (
 	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist")
+	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back")
 	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
 )
 
@@ -69,6 +70,8 @@ type Ownership struct {
 	// Unissued is where the counter stood when that search became due. An object with
 	// this serial, or a later one of its block, can only come from a lost commit (I14).
 	Unissued uint64
+	// Written is the number of the last record that every bucket has confirmed.
+	Written uint64
 
 	unchecked bool   // the records have not been read since then
 	founded   bool   // this history has had a record in every bucket
@@ -88,6 +91,7 @@ func (o *Ownership) fields(c *codec) {
 	number(c, &o.startedAt)
 	c.text(&o.accepted)
 	number(c, &o.Unissued)
+	number(c, &o.Written)
 }
 
 // checked reports whether the records were this history's when they were last read.
@@ -160,6 +164,9 @@ type Reading struct {
 	Generation  int
 	Waited      bool // its own wait after a cold start is over
 	Unconfirmed bool // some shard of its cluster has yet to find its own record after that wait
+	// WrittenBefore is Ownership.Written as it was before the read began. A write
+	// that was confirmed later may have overtaken the read.
+	WrittenBefore uint64
 }
 
 // A RecordWrite is a new value for the records. It may be written once the
@@ -173,7 +180,7 @@ type RecordWrite struct {
 // and may be replaced, it prepares the next value.
 func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 	o := &tx.State.Ownership
-	var absent, old bool
+	var absent, old, stale bool
 	for bucket, value := range read.Values {
 		if value == "" {
 			absent = absent || !o.accepts(bucket, value)
@@ -187,6 +194,7 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 		if !own && !o.accepts(bucket, value) {
 			o.Foreign = true
 		}
+		stale = stale || own && record.Number < read.WrittenBefore && !o.accepts(bucket, value)
 		writtenSinceStart := own && record.Number > o.startedAt
 		old = old || !writtenSinceStart && !record.Final
 		if record.Block > tx.State.serials.block() {
@@ -196,6 +204,8 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 	switch {
 	case o.Foreign:
 		return RecordWrite{}, ErrForeign
+	case stale:
+		return RecordWrite{}, ErrRecordStale
 	case absent && o.founded:
 		return RecordWrite{}, ErrRecordMissing
 	}
@@ -248,5 +258,6 @@ func (tx *Tx) RecordWritten(w RecordWrite) Covered {
 	o.Waiting = false
 	o.Searching = false
 	o.accepted = ""
+	o.Written = max(o.Written, w.Number)
 	return Covered{below: w.covers}
 }

@@ -24,6 +24,8 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 	switch {
 	case state.Ownership.Foreign:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+	case errors.Is(o.failure, catalog.ErrRecordStale):
+		reply.State = api.OwnershipState_OWNERSHIP_STATE_STALE
 	case errors.Is(o.failure, catalog.ErrRecordMissing):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_MISSING
 	case errors.Is(state.Serving(), catalog.ErrColdStart):
@@ -49,6 +51,12 @@ func (o *Owner) problem(state api.OwnershipState) *api.Problem {
 			Kind:   "foreign_record",
 			What:   "it neither grants nor deletes, because another history of it owns the bucket: these disks are a copy or are old, or a second cluster uses the same bucket",
 			Advice: "turn this cluster off if it is the copy; if it is the best that is left, turn the other off and " + takeOver,
+		}
+	case state == api.OwnershipState_OWNERSHIP_STATE_STALE:
+		return &api.Problem{
+			Kind:   "record_stale",
+			What:   "it makes and deletes no layer, because its leader's bucket lacks an ownership record that was confirmed: that bucket is a copy, or has been rolled back",
+			Advice: "give every node the right bucket, or finish the copy; if this one is the best that is left, " + takeOver,
 		}
 	case state == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED:
 		return &api.Problem{
@@ -97,6 +105,16 @@ func (o *Owner) EnsureRecord(ctx context.Context) error {
 	return err
 }
 
+// NeedsTakeover reports whether a shard may not replace the records that it has read,
+// unless an operator says so.
+func NeedsTakeover(state api.OwnershipState) bool {
+	switch state {
+	case api.OwnershipState_OWNERSHIP_STATE_FOREIGN, api.OwnershipState_OWNERSHIP_STATE_MISSING, api.OwnershipState_OWNERSHIP_STATE_STALE:
+		return true
+	}
+	return false
+}
+
 var errTakenOver = errors.New("an operator has had the shard take over the bucket")
 
 // TakeOver lets the shard replace exactly the records that an operator has seen.
@@ -106,7 +124,7 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 		return nil, err
 	}
 	// This makes a repeated call harmless.
-	if now.State != api.OwnershipState_OWNERSHIP_STATE_FOREIGN && now.State != api.OwnershipState_OWNERSHIP_STATE_MISSING {
+	if !NeedsTakeover(now.State) {
 		return &api.TakeOverResponse{}, nil
 	}
 	if len(now.Records) == 0 {

@@ -13,6 +13,9 @@ import (
 // whenever they are due (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	const rest = 200 * time.Millisecond
+	if !o.rightBuckets.Load() {
+		return rest, nil // without a block, the epoch puts no layer in a copy of the bucket
+	}
 	// A request that hangs is given up before the callers who wait for it do.
 	ctx, cancel := context.WithTimeout(ctx, DefaultPeriod)
 	defer cancel()

@@ -40,6 +40,7 @@ type Store interface {
 	Generation() int
 	ReadRecords(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) error
+	NoteStale(shard ids.Shard, read []store.Record)
 	ClaimSerials(ctx context.Context, shard ids.Shard, lowest uint64) (block uint64, err error)
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
@@ -69,6 +70,7 @@ type Owner struct {
 	asked, claims chore.Bell
 	hasBlock      bool        // it belongs to the chore that claims
 	confirmed     atomic.Bool // the records were this history's after the wait
+	rightBuckets  atomic.Bool // the records have been read in this epoch, and were not stale
 	wroteFinal    atomic.Bool // a final record of this epoch is in every bucket
 
 	mu        sync.Mutex
@@ -181,22 +183,24 @@ func (o *Owner) round(ctx context.Context) error {
 func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	longEnough := o.Clock.Monotonic()-o.began >= periodsToWait*o.Period
 	unconfirmed := longEnough && !o.allConfirm(ctx)
+	written := o.Arbiter.Committed().State().Ownership.Written
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
 		return catalog.Covered{}, err
 	}
 	reading := catalog.Reading{
 		Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(),
-		Waited: longEnough, Unconfirmed: unconfirmed,
+		Waited: longEnough, Unconfirmed: unconfirmed, WrittenBefore: written,
 	}
 	o.mu.Lock()
 	o.values = reading.Values
 	o.mu.Unlock()
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.RecordWrite, error) { return tx.JudgeRecords(reading) })
+	o.noteStaleness(read, err)
 	if longEnough && (err == nil || errors.Is(err, catalog.ErrMustWait)) {
 		o.confirmed.Store(true)
 	}
-	o.claims.Ring() // after a cold start, a claim waits for this verdict
+	o.claims.Ring() // a claim waits for this verdict
 	if err != nil {
 		return catalog.Covered{}, err
 	}
@@ -208,6 +212,21 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	}
 	defer o.claims.Ring() // and at founding, for the write
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return tx.RecordWritten(write), nil })
+}
+
+// noteStaleness acts on a verdict. The other nodes may have the right buckets, so a stale
+// record is this node's problem and is not kept in the catalog.
+func (o *Owner) noteStaleness(read []store.Record, verdict error) {
+	switch {
+	case errors.Is(verdict, catalog.ErrRecordStale):
+		o.rightBuckets.Store(false)
+		o.Store.NoteStale(o.Shard, read)
+	case verdict == nil, errors.Is(verdict, catalog.ErrMustWait):
+		o.rightBuckets.Store(true)
+		o.Store.NoteStale(o.Shard, nil)
+	default:
+		o.rightBuckets.Store(true) // a record that is gone or damaged says nothing of its bucket's age
+	}
 }
 
 // Values returns what each bucket said, with "" where it has no record.

@@ -62,6 +62,8 @@ func (b *bucket) ReadRecords(_ context.Context, id ids.Shard) ([]store.Record, e
 	return []store.Record{b.records[id]}, nil
 }
 
+func (b *bucket) NoteStale(ids.Shard, []store.Record) {}
+
 func (b *bucket) WriteRecords(_ context.Context, id ids.Shard, _ []store.Record, data []byte) error {
 	b.records[id] = store.Record{Data: data}
 	return nil

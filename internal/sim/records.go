@@ -114,3 +114,10 @@ func (b *bucket) denies(p path) bool {
 	b.lied = true
 	return b.w.reach(p)
 }
+
+// NoteStale objects to every stale record, because the simulation's buckets are never copied.
+func (b recorder) NoteStale(shard ids.Shard, read []store.Record) {
+	if read != nil {
+		b.w.breach("alarm raised: shard %d takes its bucket for a copy", shard)
+	}
+}

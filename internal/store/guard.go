@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ var errUnchecked = errors.New("its marker and its conditional writes have not be
 //   - Until all the buckets have been checked, it allows only download URLs and
 //     reads of Tidemark's own objects. The wrong bucket would confirm every
 //     deletion, and keep uploads where no other node looks for them.
+//   - While an ownership record shows that a bucket is a copy, it allows listings and
+//     Tidemark's own objects, but no other use of layers than download URLs.
 //   - While the bucket is unfit, it refuses deletions and every write that relies
 //     on its condition.
 //   - While the bucket is full, it refuses uploads and backups, and deletes
@@ -101,17 +104,30 @@ func (l *Layers) Checked() error {
 	return nil
 }
 
+// mayUseLayers returns nil if the buckets are known to be those that the layers are in.
+func (l *Layers) mayUseLayers() error {
+	return cmp.Or(l.Checked(), l.stale.err())
+}
+
 // mayRead lets Tidemark's own objects be read at any time, because their keys
 // name the repository, or their contents do.
 func (g *guard) mayRead(key string) error {
 	if strings.HasPrefix(key, ownPrefix) {
 		return nil
 	}
+	return g.layers.mayUseLayers()
+}
+
+// mayList allows the listing of a stale bucket, which a takeover needs for its new block of IDs.
+func (g *guard) mayList(prefix string) error {
+	if strings.HasPrefix(prefix, ownPrefix) {
+		return nil
+	}
 	return g.layers.Checked()
 }
 
 func (g *guard) mayUpload() error {
-	if err := g.layers.Checked(); err != nil {
+	if err := g.layers.mayUseLayers(); err != nil {
 		return err
 	}
 	if g.ballast.full.err() != nil {
@@ -122,7 +138,7 @@ func (g *guard) mayUpload() error {
 
 // mayRely says whether the bucket's answer to a condition or a deletion can be trusted.
 func (g *guard) mayRely() error {
-	if err := g.layers.Checked(); err != nil {
+	if err := g.layers.mayUseLayers(); err != nil {
 		return err
 	}
 	return g.refuse(g.unfit.err())
@@ -246,7 +262,7 @@ func (g *guard) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 }
 
 func (g *guard) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
-	if err := g.mayRead(prefix); err != nil {
+	if err := g.mayList(prefix); err != nil {
 		return nil, false, err
 	}
 	return g.Bucket.List(ctx, prefix, after)

@@ -26,6 +26,7 @@ type Layers struct {
 	repository ids.Repository
 	generation int
 	readings   readings
+	stale      staleRecords
 	buckets    []Bucket // each is the guard with the same index
 	guards     []*guard
 }

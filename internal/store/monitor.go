@@ -72,7 +72,7 @@ func (g *guard) probe(ctx context.Context) error {
 
 // Unusable returns an error once this node has for some seconds been unable to
 // use a bucket, for a reason that another node may not have: the bucket does not
-// answer or has not passed its check, or the node's clock is so wrong that its
+// answer, has not passed its check or is a copy, or the node's clock is so wrong that its
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
@@ -81,7 +81,7 @@ func (l *Layers) Unusable() error {
 			return g.refuse(cause)
 		}
 	}
-	return nil
+	return l.stale.err()
 }
 
 func wrongClock(bucket Bucket, limit time.Duration) error {
@@ -111,6 +111,10 @@ type MonitorOptions struct {
 // check shows that the node was started with the wrong bucket.
 func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		l.watchStaleRecords(ctx, o.Health)
+		return nil
+	})
 	for _, g := range l.guards {
 		m := &monitor{guard: g, MonitorOptions: o, reported: map[string]bool{}}
 		group.Go(func() error { return m.keepPolling(ctx) })

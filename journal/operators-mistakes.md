@@ -1,0 +1,23 @@
+# Mistakes of an operator that lost data
+
+A third reviewer read e013007 and asked what an operator might do by mistake. Each suspicion was tried on real processes.
+
+## A node with a copy of the bucket
+
+The ownership record protected the bucket from a copy of the catalog. Nothing protected the catalog from a copy of the bucket, which has the same
+marker and a record of the same history. One node of three was restarted with a copy's address. It got shards, and 18 of 30 acknowledged snapshots went to the copy
+while `status` said that all was well. A cluster that was moved to an unfinished copy published a snapshot with half of its chain in each.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the nodes' store addresses | Nodes may rightly use different gateways, and it misses a move of all nodes. |
+| Each node writes a random object that a peer must read | It would catch a live replica too. It misses a move of all nodes, and needs a new call and a rule for peers that are away. |
+| **Remember the last confirmed record's number** | Chosen. It is one number in a commit that was made anyway, and it covers both cases. |
+
+The model `stale` shows three things that it needs. The number must be read *before* the record, because rounds overlap. It must be the last
+*confirmed* number, and not the last prepared one. And an epoch must judge the record before it claims its block. That last rule costs the first new layer
+after a failover one more GET and one more commit. Pins do not wait for it.
+
+The verdict is kept in the node's memory and not in the catalog, since the other nodes may have the right bucket. The node is unfit to lead until the record changes.
+
+**Not closed:** a copy that has the latest record passes. An idle shard writes one every 10 s, so a live replica usually does. The second option would close that.

@@ -1,0 +1,77 @@
+package test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// copyBucket starts a second store with a copy of the bucket, and returns the way
+// to reach it once the shards have written later records to the original.
+func (w *world) copyBucket() config.Store {
+	other := localtest.Start(w.T, local.Options{StoresOnly: true})
+	from := w.cluster.Stores()[0]
+	to := other.Stores()[0]
+	to.Kill()
+	from.Freeze()
+	w.check(exec.Command("rm", "-r", to.Dir).Run())
+	w.check(exec.Command("cp", "-a", from.Dir, filepath.Clean(to.Dir)).Run())
+	from.Thaw()
+	w.restart(to)
+	time.Sleep(3 * recordEvery)
+	return other.Buckets()[0]
+}
+
+func (w *world) restartWithStore(node *local.Process, bucket config.Store) {
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) { c.Stores = []config.Store{bucket} })
+	w.start(node)
+}
+
+func TestANodeWithACopyOfTheBucketStoresNothingThere(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 3})
+	node := w.cluster.Nodes()[2]
+	w.restartWithStore(node, w.copyBucket())
+	w.waitForStatus(1, "it is a copy")
+
+	eventually(w, "the node has handed its shards over", func() bool { return !slices.Contains(w.topology().Leaders, node.URL) })
+	published := w.publishOnEveryShard()
+	w.wantStored(published...)
+
+	w.restartWithStore(node, w.cluster.Buckets()[0])
+	w.waitForStatus(0, "All is well")
+	for _, s := range published {
+		w.restore(s)
+	}
+}
+
+func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	copied := w.publishOnEveryShard()
+	stale := w.copyBucket()
+	late := w.publish("", 1)
+	w.restartWithStore(w.cluster.Nodes()[0], stale)
+	w.waitForStatus(1, "that bucket is a copy")
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_STALE)
+	_, err := w.host.AddLayers(w.within(time.Second), late.Head, client.Bytes("disk", []byte("x")))
+	w.wantError(err, api.Unavailable)
+
+	w.cli(0, "force-start", "--yes")
+	w.wantText(w.cli(5, "fsck"), late.Head)
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.cli(0, "gc", "resume")
+	w.waitForStatus(0, "All is well")
+	for _, s := range append(copied, w.publish(copied[0].Head, 1)) {
+		w.restore(s)
+	}
+}
