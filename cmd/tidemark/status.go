@@ -36,7 +36,7 @@ there is any, it exits with 1.`,
 		if err := r.object(status, nil); err != nil {
 			return err
 		}
-		if len(status.Shards) > 0 && status.Shards[0].Error == "" {
+		if len(status.Shards) > 0 && status.Shards[0].Error == "" && !slices.ContainsFunc(status.Shards, stoppedByRecord) {
 			troubles = append(troubles, r.suspectTable(ctx))
 		}
 		if err := errors.Join(troubles...); err != nil {
@@ -46,6 +46,13 @@ there is any, it exits with 1.`,
 		return nil
 	})
 	root.AddCommand(cmd)
+}
+
+// stoppedByRecord reports whether a shard may refuse calls until an operator acts, so
+// that status would only wait for it in vain.
+func stoppedByRecord(shard *api.ShardStatus) bool {
+	state := shard.Collector.GetOwnership().GetState()
+	return state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN || state == api.OwnershipState_OWNERSHIP_STATE_STALE
 }
 
 func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
