@@ -21,3 +21,11 @@ after a failover one more GET and one more commit. Pins do not wait for it.
 The verdict is kept in the node's memory and not in the catalog, since the other nodes may have the right bucket. The node is unfit to lead until the record changes.
 
 **Not closed:** a copy that has the latest record passes. An idle shard writes one every 10 s, so a live replica usually does. The second option would close that.
+
+## A restore into the bucket of a healthy cluster
+
+The file for a rehearsal still named the real bucket. The restore asked, but did not say which bucket it meant. All nodes exited within seconds, and their
+intact disks were refused from then on. A takeover leaves 30 s for a running original to write first, but a restore ends the original sooner than that.
+
+The command now names the bucket, and watches the records for a period and a fifth before it acts. Comparing a record's time with the store's clock would spare
+that wait, but would make a clock decide. Twelve seconds are little beside a restore.

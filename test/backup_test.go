@@ -67,7 +67,7 @@ func (w *world) restoreFrom(id string) {
 		_, err = db.Exec(w.ctx, "DROP SCHEMA tidemark CASCADE")
 		w.check(errors.Join(err, db.Close(w.ctx)))
 	}
-	w.cli(0, "backup", "restore", id, "--config", nodes[0].Config, "--yes")
+	w.cli(0, "backup", "restore", id, "--config", nodes[0].Config, "--yes", "--even-if-running") // the check would only take time
 	for _, node := range nodes {
 		w.check(node.Start())
 	}
@@ -233,7 +233,7 @@ func TestScheduledBackupsAndASecondRestore(t *testing.T) {
 	left := w.command(localtest.Binary(t), "serve", "--config", node.Config)
 	w.check(left.Start())
 	w.restore(kept[0])
-	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes")
+	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes", "--even-if-running")
 	if err := left.Wait(); left.ProcessState.ExitCode() != 1 {
 		t.Errorf("the old node ended with %v", err)
 	}

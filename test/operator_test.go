@@ -123,3 +123,17 @@ func TestAnIDFromAnotherRepositoryNamesNothing(t *testing.T) {
 	production.expect(len(production.holds(production.host)) == 1, "the hold has ended")
 	production.restore(template)
 }
+
+func TestARestoreRefusesTheBucketOfARunningCluster(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	node := w.cluster.Nodes()[0]
+	id := w.cli(0, "backup", "take")
+	later := w.publish("", 1)
+	restore := []string{"backup", "restore", id, "--config", node.Config, "--yes"}
+	w.wantText(w.cli(1, restore...), "its cluster is running")
+	w.restart(node)
+	w.restore(later)
+	node.Stop()
+	w.cli(0, restore...)
+}
