@@ -29,3 +29,8 @@ intact disks were refused from then on. A takeover leaves 30 s for a running ori
 
 The command now names the bucket, and watches the records for a period and a fifth before it acts. Comparing a record's time with the store's clock would spare
 that wait, but would make a clock decide. Twelve seconds are little beside a restore.
+
+## Pruning while the newest snapshot cannot be read
+
+`prune --keep-last` stopped for a layer that the store denied, but not for one that it kept failing to send, although `fsck` had just named it.
+It deleted the only snapshot that could be restored. It now stops for both. The list of unreadable layers is in the leader's memory, so a failover empties it.

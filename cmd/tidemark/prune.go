@@ -42,7 +42,7 @@ name, even one that they get while it runs. It deletes the rest, once you agree.
 
 Snapshots of the same age, such as one and its squashed copy, count as one.
 With --keep-last it waits for a recovery to settle, and refuses to run while layers
-are missing or damaged, because the ones that it keeps might be the broken ones.`,
+are missing, damaged or unreadable, because those that it keeps might be broken.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,

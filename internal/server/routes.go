@@ -227,6 +227,15 @@ func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return l.Shard.ResumeCollector(ctx, req)
 }
 
+// ListShardSnapshots does not call a shard intact while the store will not send one of its
+// layers. That raises no alarm, but it is how some stores answer for an object that they have lost.
+func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	if req.Request.GetOnlyIfIntact() && len(l.Scrubber.Problems()) > 0 {
+		return nil, api.Errorf(api.InvalidArgument, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable; run tidemark fsck", l.ID)
+	}
+	return l.Shard.ListShardSnapshots(ctx, req)
+}
+
 // DryRunMark says what the shard's collector would reclaim.
 func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
 	return l.Collector.DryRun(ctx)
