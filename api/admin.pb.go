@@ -230,6 +230,7 @@ type ResumeCollectorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted
+	Alarm         bool                   `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`      // needed if an alarm and an operator have both paused it; restored implies it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +275,13 @@ func (x *ResumeCollectorRequest) GetShard() uint32 {
 func (x *ResumeCollectorRequest) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *ResumeCollectorRequest) GetAlarm() bool {
+	if x != nil {
+		return x.Alarm
 	}
 	return false
 }
@@ -1899,10 +1907,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\"J\n" +
+	"\x16PauseCollectorResponse\"`\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\brestored\x18\x02 \x01(\bR\brestored\"\x19\n" +
+	"\brestored\x18\x02 \x01(\bR\brestored\x12\x14\n" +
+	"\x05alarm\x182 \x01(\bR\x05alarm\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xf9\x05\n" +

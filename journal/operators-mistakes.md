@@ -34,3 +34,10 @@ that wait, but would make a clock decide. Twelve seconds are little beside a res
 
 `prune --keep-last` stopped for a layer that the store denied, but not for one that it kept failing to send, although `fsck` had just named it.
 It deleted the only snapshot that could be restored. It now stops for both. The list of unreadable layers is in the leader's memory, so a failover empties it.
+
+## Ending one's own pause ended the alarm's
+
+An operator's pause and an alarm's were one switch. A script ran `gc pause`, two disks were replaced, and its `gc resume` printed `running`. The shard had lost
+holds meanwhile, and the layers under 10 of 10 VMs went. Other alarms that rang during an operator's pause were not even recorded.
+
+Asking before every resume would break the scripts that are harmless, or teach them `--yes`. So only a shard with both kinds of pause needs `--alarm`.

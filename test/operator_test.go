@@ -137,3 +137,31 @@ func TestARestoreRefusesTheBucketOfARunningCluster(t *testing.T) {
 	node.Stop()
 	w.cli(0, restore...)
 }
+
+// A script pauses deletion, works on the nodes, and resumes. It never looks at the status.
+func TestEndingAnOperatorsPauseEndsNoAlarm(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	node := w.cluster.Nodes()[0]
+	held := w.publish("", 1)
+	w.cli(0, "gc", "pause")
+	w.delete(held)
+	node.Stop()
+	w.copyDirs(".old")
+	w.restart(node)
+	_, err := w.host.PinLayer(w.ctx, held.Head)
+	w.check(err)
+	node.Stop()
+	w.swapDirs(".old")
+	w.start(node)
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
+	w.cli(0, "force-start", "--yes")
+	w.cli(0, "fsck")
+
+	w.wantText(w.cli(2, "gc", "resume"), "took the bucket over", "--alarm")
+	w.cli(0, "gc", "pause") // as the script's next run does
+	w.cli(2, "gc", "resume")
+	w.wantStored(held)
+	w.cli(0, "gc", "resume", "--alarm")
+	w.waitUntilGone(held.layers...)
+}

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -205,16 +207,39 @@ func (tx *Tx) Confirm(gone []Doomed) {
 	}
 }
 
-// Pause stops condemning and deleting. The first reason stands.
+// Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
 func (tx *Tx) Pause(reason string) {
-	if tx.State.Paused == "" {
-		tx.State.Paused = reason
+	if s := tx.State; s.Paused == s.operatorsPause {
+		s.addPause(reason)
 	}
+}
+
+// PauseForOperator stops condemning and deleting, for an operator. The first reason stands.
+func (tx *Tx) PauseForOperator(reason string) {
+	s := tx.State
+	s.operatorsPause = cmp.Or(s.operatorsPause, reason)
+	s.Paused = cmp.Or(s.Paused, reason)
+}
+
+// addPause keeps the earlier reasons, since whoever ends one of them ends all.
+func (s *State) addPause(reason string) {
+	if s.Paused == "" {
+		s.Paused = reason
+	} else if !strings.Contains(s.Paused, reason) {
+		s.Paused = reason + "; before that, " + s.Paused
+	}
+}
+
+// PausedTwice reports whether both an operator and an alarm have stopped deletion.
+// Whoever ends the operator's pause, perhaps a script, may not know of the alarm.
+func (s *State) PausedTwice() bool {
+	return s.operatorsPause != "" && (s.Paused != s.operatorsPause || s.Losses.Alarms > 0)
 }
 
 // Resume undoes Pause, and ends the alarms for missing objects.
 func (tx *Tx) Resume() {
 	tx.State.Paused = ""
+	tx.State.operatorsPause = ""
 	tx.dismissAlarms()
 }
 

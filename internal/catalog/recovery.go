@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -106,12 +105,7 @@ func (tx *Tx) unsettle(p phase, pause string) {
 	s := tx.State
 	s.Recovery.phase = p
 	tx.restamp()
-	// Whoever ends an earlier pause must learn of this too.
-	if s.Paused == "" {
-		s.Paused = pause
-	} else if !strings.Contains(s.Paused, pause) {
-		s.Paused = pause + "; before that, " + s.Paused
-	}
+	s.addPause(pause)
 }
 
 func (tx *Tx) restamp() { tx.State.Recovery.Stamp = tx.newSerial() }

@@ -39,6 +39,9 @@ type State struct {
 	// the Secret, but the records of tokens must go on matching their retries.
 	fingerprintKey string
 
+	// operatorsPause is the reason of an operator's pause. Paused differs from it if there is an alarm too.
+	operatorsPause string
+
 	// These are not stored.
 	pace pace
 	memo *memo
@@ -73,6 +76,7 @@ func (s *State) fields(c *codec) {
 	number(c, &s.Shards)
 	number(c, &s.Horizon)
 	c.text(&s.Paused)
+	c.text(&s.operatorsPause)
 	number(c, &s.lastHolder)
 	c.fixed(s.expiredTo[:])
 	number(c, &s.forgottenTo)
@@ -113,6 +117,8 @@ func (s *State) WhyPaused() string {
 		return "another history of this shard owns the bucket"
 	case s.Recovery.Unsettled():
 		return "it is not settled, and grants nothing; " + s.Paused
+	case s.Paused != "" && s.Losses.Alarms > 0:
+		return s.Losses.alarm() + "; besides, " + s.Paused
 	}
 	return cmp.Or(s.Paused, s.Losses.alarm())
 }

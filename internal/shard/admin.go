@@ -18,7 +18,7 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.Pause(reason) })
+	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.PauseForOperator(reason) })
 }
 
 // ResumeCollector undoes a pause, an alarm's too.
@@ -35,6 +35,9 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
 		if tx.State.Recovery.UnderWay() && tx.State.Recovery.Stamp != before.Stamp {
 			return nil, catalog.ErrSettling
+		}
+		if tx.State.PausedTwice() && !req.GetAlarm() && !req.GetRestored() {
+			return nil, api.Errorf(api.InvalidArgument, "it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", tx.State.WhyPaused())
 		}
 		if err := tx.EndRecovery(req.GetRestored()); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "%v", err)

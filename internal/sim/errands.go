@@ -157,7 +157,7 @@ func (w *world) resumeCollector(shard ids.Shard) errand {
 	return errand{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
 		b := &w.oracle.brakes[shard]
 		b.resuming, b.since = b.resuming+1, 0
-		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{})
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
 		if err == nil {
 			b.resuming, b.resumed = b.resuming-1, moment(w.step)
 		}
