@@ -41,3 +41,11 @@ An operator's pause and an alarm's were one switch. A script ran `gc pause`, two
 holds meanwhile, and the layers under 10 of 10 VMs went. Other alarms that rang during an operator's pause were not even recorded.
 
 Asking before every resume would break the scripts that are harmless, or teach them `--yes`. So only a shard with both kinds of pause needs `--alarm`.
+
+## A restarted attach served another disk
+
+The runbook has hosts pin again after a restore, which for `attach` means a restart. Its hold was not in the backup, so it looked its name up afresh, and
+the name had gone back too. The running VM read another snapshot's blocks at the same socket, with no error.
+
+The journal of holds cannot remember this, because any command that recovers it drops a hold that has ended. So `attach` keeps a file for each address.
+It refuses, and does not pin the earlier layer by itself: once a token has expired, a lost hold looks like one that was released for a new VM, and that VM would get an old image.

@@ -165,3 +165,35 @@ func TestEndingAnOperatorsPauseEndsNoAlarm(t *testing.T) {
 	w.cli(0, "gc", "resume", "--alarm")
 	w.waitUntilGone(held.layers...)
 }
+
+// The restore loses the hold of an attach, and takes its name back to an earlier snapshot.
+func TestAttachServesNoOtherBytesAfterARestore(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	const name = "image:latest"
+	earlier := pushDisk(w)
+	a := pushDisk(w)
+	w.check(w.sdk.MoveName(w.ctx, name, "", earlier.snapshot))
+	id := w.cli(0, "backup", "take")
+	w.check(w.sdk.MoveName(w.ctx, name, earlier.snapshot, a.snapshot))
+	socket := w.socketPath()
+	a.snapshot = name
+	a.start("--socket", socket)
+	hold := w.holds(w.host)[0]
+	a.crash()
+
+	w.restoreFrom(id)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	head := a.chain[len(a.chain)-1].Id
+	for range 2 { // the first refusal must not make way for a service manager's next try
+		w.wantText(w.cli(4, "attach", name, "--socket", socket), head, hold)
+		w.cli(0, "leftovers")
+	}
+	w.wantHolds(w.host)
+
+	w.cli(0, "release", hold)
+	earlier.snapshot = name
+	w.run(earlier.start("--socket", socket).compare(), identical)
+	earlier.interrupt()
+}

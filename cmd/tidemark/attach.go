@@ -33,6 +33,10 @@ type attachment struct {
 	cacheMiB       uint32
 	giveUpAfter    time.Duration
 
+	// served is saved once the address is this run's, and listening says that it has been.
+	served    served
+	listening bool
+
 	// users counts the clients that are connected. It stands still once attach is stopping.
 	users atomic.Int64
 	// awaited is set while the VM of an earlier run has yet to read again.
@@ -56,6 +60,7 @@ it learns that the hold is gone. --timeout bounds only the start.
 If attach ends in any other way, its VM may live on, so the hold stays. The same
 command, with the same --socket or --listen, serves the same bytes again from
 that hold. tidemark leftovers lists such holds, and tidemark release ends them.
+If the catalog has lost that hold and the name has moved, the command is refused.
 
 Given the ID of a HOLD, attach reads from that hold and never releases it.
 
@@ -94,6 +99,13 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	if err != nil {
 		return err
 	}
+	a.served, err = a.checkServed(starting, target, hold.ID(), hold.Head())
+	if err != nil && a.awaited.Load() {
+		return err // the hold is an earlier run's
+	}
+	if err != nil {
+		return errors.Join(err, hold.Release(starting))
+	}
 	source := &lastingHold{serving: serving}
 	source.current.Store(hold)
 	chain, err := layers.OpenChain(starting, source)
@@ -106,7 +118,12 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	hold = source.last()
 	signal.Stop(interrupts) // which waits for a signal that is being delivered
 	inUse := a.users.Load() > 0 || a.awaited.Load()
-	if inUse && len(interrupts) == 0 && !errors.Is(err, client.ErrReleased) {
+	vmMayLive := inUse && len(interrupts) == 0
+	lost := errors.Is(err, client.ErrReleased) // which a VM's read has just found out
+	if a.listening && !vmMayLive && !lost {
+		a.served.forget()
+	}
+	if vmMayLive && !lost {
 		fmt.Fprintf(os.Stderr, "tidemark: hold %s stays, because a VM may be using it; attach again, or end it with tidemark release\n", hold.ID())
 		return err
 	}
@@ -147,6 +164,10 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 	if err != nil {
 		return err
 	}
+	if err := a.served.save(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	a.listening = true
 	if err := a.announce(base, names, exports); err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -29,6 +29,7 @@ seconds. Releasing a hold twice is harmless.`,
 				return err
 			}
 		}
+		r.forgetServed(ctx, args)
 		return nil
 	})
 	root.AddCommand(cmd)
