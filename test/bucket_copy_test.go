@@ -61,8 +61,8 @@ func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
 	stale := w.copyBucket()
 	late := w.publish("", 1)
 	w.restartWithStore(w.cluster.Nodes()[0], stale)
-	w.waitForStatus(1, "that bucket is a copy")
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_STALE)
+	w.waitForStatus(1, "that bucket is a copy")
 	_, err := w.host.AddLayers(w.within(time.Second), late.Head, client.Bytes("disk", []byte("x")))
 	w.wantError(err, api.Unavailable)
 

@@ -51,10 +51,10 @@ func (a *attachment) checkServed(ctx context.Context, target, hold, head string)
 		return served{}, err
 	}
 	if earlier.Boot == now.Boot && earlier.Target == target && earlier.Head != head {
-		return served{}, api.Errorf(api.NameMoved,
-			"%s was layer %s when it was last attached at %s, and that hold is gone; "+
-				"if the VM still runs, attach that layer, and otherwise run tidemark release %s on this machine",
-			target, earlier.Head, address, earlier.Hold)
+		return served{}, fmt.Errorf(
+			"%w: %s was layer %s when it was last attached at %s; "+
+				"if that VM still runs, attach that layer, and otherwise run tidemark release %s on this machine",
+			api.NameMoved, target, earlier.Head, address, earlier.Hold)
 	}
 	return now, nil
 }
