@@ -49,3 +49,16 @@ the name had gone back too. The running VM read another snapshot's blocks at the
 
 The journal of holds cannot remember this, because any command that recovers it drops a hold that has ended. So `attach` keeps a file for each address.
 It refuses, and does not pin the earlier layer by itself: once a token has expired, a lost hold looks like one that was released for a new VM, and that VM would get an old image.
+
+## A merge whose hold was lost
+
+A merged layer waits under a hold of its own for the next checkpoint. When that hold was released by hand, every later checkpoint failed with `layer_condemned`,
+until the agent restarted. The change that lets a volume outlive a restore cured this too, since it drops the merge whenever a parent is gone. It now has a test.
+
+## What held
+
+- Three restores in a row, two of them interrupted, with a newer backup after an older one, `gc accept-loss` between them, and shards added between the backups.
+- A restore with the stores in another order, or with too few shards. Both were refused.
+- Two prunes and two squashes that raced with a VM's pushes, while nodes were killed.
+- A copy of a running agent's state directory, which checkpointed and closed its volume.
+- A copy of the catalog with a fence agent and an old suspect. All hosts are silent to a copy, so it fences nobody. A fleet of one was not tried.

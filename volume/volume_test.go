@@ -45,6 +45,7 @@ func TestVolumes(t *testing.T) {
 		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
+		"AMergeThatWasTakenAwayStopsNoCheckpoint":     aMergeThatWasTakenAwayStopsNoCheckpoint,
 		"ACopiedDirectoryGetsHoldsOfItsOwn":           aCopiedDirectoryGetsHoldsOfItsOwn,
 		"AHoldOnAnotherLayerIsNotTrusted":             aHoldOnAnotherLayerIsNotTrusted,
 		"AMergeReleasesAllButTheMappedChain":          aMergeReleasesAllButTheMappedChain,
