@@ -44,6 +44,8 @@ type (
 	resign struct{ error }
 )
 
+var errSessionExpired = errors.New("the session that signed the URL has expired")
+
 // move repeats a transfer until it succeeds, fails for good, or ctx ends.
 func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 	var pause backoff.Backoff
@@ -62,7 +64,9 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 			if err.error == ErrMissing && h.unconfirmed() {
 				firstMiss = true // the hold may have ended; renew paces the questions
 			}
-			if stale != nil && !firstMiss {
+			// A node that cannot refresh its session signs dead URLs, until it can or another node leads.
+			waiting := errors.Is(err.error, errSessionExpired)
+			if stale != nil && !firstMiss && !waiting {
 				return err.error
 			}
 			stale, missed = t, missed || firstMiss
@@ -109,7 +113,9 @@ func storeError(resp *http.Response) error {
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
 		status == http.StatusConflict, body.Code == "RequestTimeout", body.Code == "IncompleteBody":
 		return again{err}
-	case status == http.StatusForbidden, body.Code == "ExpiredToken":
+	case body.Code == "ExpiredToken":
+		return resign{errSessionExpired}
+	case status == http.StatusForbidden:
 		return resign{err}
 	case status == http.StatusNotFound && resp.Request.Method == http.MethodGet:
 		// Signing again tells a hold that a fence ended from a real loss.

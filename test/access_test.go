@@ -449,7 +449,7 @@ func TestOpenNodeMustBeAskedFor(t *testing.T) {
 	} {
 		settings := config.Default()
 		settings.URL, settings.Listen, settings.Dir, settings.Credential = c.url, c.listen, "data", c.credential
-		settings.Stores = []config.Store{{URL: "http://127.0.0.1:1", Bucket: "none"}}
+		settings.Stores = []config.Store{{URL: "http://127.0.0.1:1", Bucket: "none", AccessKey: "none", SecretKey: "none"}}
 		check(t, settings.Save(filepath.Join(dir, "tidemark.toml")))
 		binary := localtest.Binary(t)
 		ctx, cancel := context.WithTimeout(t.Context(), patience)

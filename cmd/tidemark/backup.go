@@ -60,7 +60,7 @@ layers, and keeps nothing from being deleted. Set backup_every for a schedule.`,
 
 // onBucket makes cmd call run with the repository that a node's file names.
 func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.Layers, []string) error) {
-	path := cmd.Flags().String("config", "tidemark.toml", "a node's configuration `file`")
+	path := cmd.Flags().String("config", config.DefaultPath, "a node's configuration `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := config.Load(*path)
 		if err != nil {

@@ -32,7 +32,7 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 		Example: "  tidemark doctor --config /etc/tidemark/node.toml",
 		Args:    cobra.NoArgs,
 	}
-	path := cmd.Flags().String("config", "tidemark.toml", "the node's configuration `file`")
+	path := cmd.Flags().String("config", config.DefaultPath, "the node's configuration `file`")
 	restore := cmd.Flags().Bool("restore-marker", false, "first put back any marker that is missing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.Load(*path)
@@ -78,6 +78,7 @@ func examineStore(ctx context.Context, s config.Store) []store.Finding {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	hosts := s
+	hosts.SessionToken = ""
 	if hosts.AccessKey, hosts.SecretKey = os.Getenv("TIDEMARK_HOST_ACCESS_KEY"), os.Getenv("TIDEMARK_HOST_SECRET_KEY"); hosts.AccessKey == "" {
 		return store.Examine(ctx, s, nil)
 	}

@@ -44,7 +44,7 @@ var commandRan bool
 
 func init() {
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		err := errors.Join(refuseEmpty(cmd, args), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		err := errors.Join(applyEnvironment(cmd), refuseEmpty(cmd, args), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		commandRan = err == nil
 		return err
 	}

@@ -76,7 +76,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 func (r *remote) namesCluster(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
-	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more")
+	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more (default $TIDEMARK_NODE)")
 	flags.StringVar(&r.credentialFile, "credential", "", "the `file` that says who you are (default $TIDEMARK_CREDENTIAL)")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "node")
 }
@@ -90,12 +90,18 @@ func (r *remote) machineName() (string, error) {
 }
 
 func (r *remote) connect() (err error) {
+	if r.clusterFile == "" && len(r.nodes) == 0 {
+		r.nodes, err = nodesFromEnvironment()
+		if err != nil {
+			return err
+		}
+	}
 	if r.clusterFile == "" {
 		r.clusterFile = os.Getenv("TIDEMARK_CLUSTER")
 	}
 	if len(r.nodes) == 0 {
 		if r.clusterFile == "" {
-			return errors.New("name the cluster with --cluster FILE, TIDEMARK_CLUSTER or --node URL")
+			return errors.New("name the cluster with --cluster FILE, TIDEMARK_CLUSTER or --node URL, or TIDEMARK_NODE")
 		}
 		file, err := clusterfile.Load(r.clusterFile)
 		if err != nil {

@@ -48,7 +48,7 @@ func init() {
 			return node.Run(cmd.Context(), c, slog.Default())
 		},
 	}
-	cmd.Flags().StringVar(&path, "config", "tidemark.toml", "the node's configuration `file`")
+	cmd.Flags().StringVar(&path, "config", config.DefaultPath, "the node's configuration `file`")
 	cmd.Flags().BoolVar(&jsonLogs, "json", false, "log JSON, one object on each line")
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback with no credential, so that whoever reaches the port can delete everything")
 	root.AddCommand(cmd)

@@ -1,9 +1,10 @@
-// Package config reads a node's configuration file.
+// Package config reads a node's configuration, from a file and from the environment.
 package config
 
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -68,11 +69,13 @@ type Node struct {
 
 // Store is a bucket and the way to reach it.
 type Store struct {
-	URL       string `toml:"url" json:"url"`
-	Bucket    string `toml:"bucket" json:"bucket"`
-	Region    string `toml:"region,omitempty" json:"region,omitempty"`
-	AccessKey string `toml:"access_key" json:"access_key"`
-	SecretKey string `toml:"secret_key" json:"secret_key"`
+	URL    string `toml:"url" json:"url"`
+	Bucket string `toml:"bucket" json:"bucket"`
+	Region string `toml:"region,omitempty" json:"region,omitempty"`
+	// Without these, the credentials come from the AWS SDK's usual chain, and are refreshed.
+	AccessKey    string `toml:"access_key" json:"access_key"`
+	SecretKey    string `toml:"secret_key" json:"secret_key"`
+	SessionToken string `toml:"session_token,omitempty" json:"session_token,omitempty"`
 	// Prefix is a folder of the bucket that holds all of the repository's keys.
 	Prefix string `toml:"prefix,omitempty" json:"prefix,omitempty"`
 	// Addressing says where a URL has the bucket's name. If it is empty, that
@@ -102,6 +105,8 @@ func (s Store) check() error {
 	switch {
 	case s.Bucket == "":
 		return fmt.Errorf("store.bucket: name the bucket at %s", s.URL)
+	case (s.AccessKey == "") != (s.SecretKey == ""), s.AccessKey == "" && s.SessionToken != "":
+		return errors.New("store.access_key: give it together with secret_key, or neither to use the AWS credential chain")
 	case s.Prefix != "" && (!fs.ValidPath(folder) || folder == "."):
 		return fmt.Errorf(`store.prefix: %q is not like "team/snapshots"`, s.Prefix)
 	case s.Addressing != "" && s.Addressing != AddressingPath && s.Addressing != AddressingVirtualHosted:
@@ -165,10 +170,22 @@ func Default() Node {
 	}
 }
 
-// Load reads and checks a file.
+// DefaultPath is the file that commands read if they are given none.
+const DefaultPath = "tidemark.toml"
+
+// Load reads a file, overrides its settings with those in the environment, and checks
+// them. If the environment has any, the file at DefaultPath need not exist.
 func Load(path string) (Node, error) {
 	n := Default()
+	variables := variablesIn(os.Environ())
 	err := decode(path, &n)
+	if errors.Is(err, fs.ErrNotExist) && path == DefaultPath && len(variables) > 0 {
+		path = "from the environment"
+		err = nil
+	}
+	if err == nil {
+		err = n.override(variables)
+	}
 	if err == nil {
 		err = n.complete()
 	}
@@ -247,7 +264,7 @@ func (n *Node) complete() error {
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:
-		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url, bucket, access_key and secret_key", ids.Spreads)
+		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url and bucket", ids.Spreads)
 	case n.Collector.ScrubLayers < 0 || n.Collector.ScrubMiB < 0:
 		return fmt.Errorf("collector.scrub_layers_per_second and scrub_mib_per_second: use 0 or more")
 	case n.Collector.KeepDeletions < 0:

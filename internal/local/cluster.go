@@ -46,6 +46,8 @@ type Options struct {
 
 	// Configure may change the configuration of Nodes()[i] before it is written.
 	Configure func(i int, c *config.Node)
+	// NodeEnvironment, if set, is the nodes' whole environment.
+	NodeEnvironment []string
 	// Front may put a proxy before a process. It is given the process's name
 	// and the address that it will bind, and returns the URL that all others
 	// are to use. A node's URL must be the same when the cluster resumes.
@@ -186,6 +188,7 @@ func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Proces
 func (c *Cluster) appendNode(port int) error {
 	p, err := c.describe(fmt.Sprint("node", len(c.nodes)+1), "serve", "/readyz", port)
 	if err == nil {
+		p.environment = c.options.NodeEnvironment
 		c.nodes = append(c.nodes, p)
 	}
 	return err

@@ -9,12 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 )
 
@@ -32,9 +35,10 @@ type Process struct {
 	Log     string // the output of all its runs
 	Command []string
 
-	probe   func(context.Context) error // asks whether it serves
-	forks   bool                        // it is PostgreSQL, which is many processes
-	started func() error                // tells the cluster of a new PID
+	environment []string                    // nil to inherit it
+	probe       func(context.Context) error // asks whether it serves
+	forks       bool                        // it is PostgreSQL, which is many processes
+	started     func() error                // tells the cluster of a new PID
 
 	mu      sync.Mutex
 	last    *run
@@ -83,6 +87,11 @@ func (p *Process) spawn() error {
 
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = p.environment
+	if cmd.Env == nil {
+		// Such variables are meant for another node, and would override the files of these.
+		cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, config.EnvironmentPrefix) })
+	}
 	// In a group of its own, the child does not see Ctrl-C before we stop it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	r := &run{done: make(chan struct{}), forks: p.forks}

@@ -27,6 +27,8 @@ func (fullStore) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, er
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
+func (fullStore) RenewAfter() time.Duration { return time.Minute }
+
 func (fullStore) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }

@@ -51,7 +51,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 }
 
 func (s *Shard) renewal(hold ids.Hold, chain []catalog.Entry) *api.Renewal {
-	renewal := &api.Renewal{AfterMs: store.RenewAfter.Milliseconds()}
+	renewal := &api.Renewal{AfterMs: s.Store.RenewAfter().Milliseconds()}
 	if s.Proofs != nil {
 		renewal.Proof = s.Proofs.Sign(hold, chain)
 	}
@@ -71,7 +71,7 @@ func GetHoldOnProof(objects Store, proofs *proof.Signer, req *api.GetHoldRequest
 	}
 	reply := &api.GetHoldResponse{
 		Hold:        &api.Hold{Id: req.Hold},
-		Renewal:     &api.Renewal{AfterMs: store.RenewAfter.Milliseconds(), Proof: req.Proof},
+		Renewal:     &api.Renewal{AfterMs: objects.RenewAfter().Milliseconds(), Proof: req.Proof},
 		Unconfirmed: true,
 	}
 	for _, e := range entries {

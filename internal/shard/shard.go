@@ -6,6 +6,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -21,6 +22,7 @@ type Store interface {
 	Repository() ids.Repository
 	PresignPut(layer catalog.Layer, sums [][32]byte) ([]store.Transfer, error)
 	PresignGet(layer catalog.Layer) ([]store.Transfer, error)
+	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -72,6 +73,8 @@ func (b *bucket) Repository() ids.Repository { return "sim" }
 func (b *bucket) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
+
+func (b *bucket) RenewAfter() time.Duration { return store.TransferLife / 3 }
 
 func (b *bucket) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil

@@ -94,6 +94,10 @@ type Bucket interface {
 	// the last reply, to within about a second. It does not use the network.
 	ClockOffset() time.Duration
 
+	// Session says how long the bucket's credentials last. It uses the network only
+	// if they have never been fetched.
+	Session() Session
+
 	// List returns the next keys under a prefix after a key, in order.
 	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)
 

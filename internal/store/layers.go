@@ -13,12 +13,11 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// TransferLife is how long a presigned URL works.
+// TransferLife is how long a presigned URL works, unless the session that signed it ends sooner.
 const TransferLife = time.Hour
 
-// RenewAfter is when a host should ask for new URLs. It leaves two thirds of
-// their life in which to reach any node.
-const RenewAfter = TransferLife / 3
+// leastRenewal keeps hosts from asking all the time while a session is running out.
+const leastRenewal = time.Second
 
 // Layers is one repository's objects, over all its buckets. It is the only
 // part of a node that can delete, and it wants proof (I6).
@@ -65,6 +64,16 @@ func (l *Layers) PresignGet(layer catalog.Layer) (gets []Transfer, err error) {
 		}
 	}
 	return gets, nil
+}
+
+// RenewAfter says when a host should ask for new URLs in place of those that are signed
+// next. It leaves two thirds of their life in which to reach any node.
+func (l *Layers) RenewAfter() time.Duration {
+	life := TransferLife
+	for _, bucket := range l.buckets {
+		life = min(life, bucket.Session().Left)
+	}
+	return max(life/3, leastRenewal)
 }
 
 // Exists reports whether there is any object under one of a layer's keys.

@@ -130,8 +130,9 @@ func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 type monitor struct {
 	*guard
 	MonitorOptions
-	probed   time.Time       // zero until the bucket has passed its first check
-	reported map[string]bool // the kinds of problem that Health has
+	probed      time.Time       // zero until the bucket has passed its first check
+	unrefreshed fault           // why the credentials could not be refreshed
+	reported    map[string]bool // the kinds of problem that Health has
 }
 
 func (m *monitor) keepPolling(ctx context.Context) error {
@@ -289,6 +290,9 @@ func (m *monitor) report() {
 	}
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
+	m.unrefreshed.set(m.Session().RefreshError)
+	m.problem("store_credentials", m.unrefreshed.after(patience),
+		"This node signs with its last credentials until they expire, and then hands its shards over. Check its role, and its way to the metadata service or to STS.")
 	m.problem("store_clock_skew", wrongClock(m, clockWarning),
 		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests, and its shards go to other nodes.")
 	m.problem("bucket_unchecked", unprobed,

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -22,10 +23,16 @@ import (
 // a whole request and derives the day's key for each, and a node makes two for
 // every layer. A test requires the same URLs from both.
 type presigner struct {
-	origin, host, path        string // of the bucket; the path ends with a slash
-	accessKey, secret, region string
-	today                     atomic.Pointer[signingDay]
-	gets                      atomic.Pointer[template]
+	bucketURL
+	credentials *aws.Credentials
+	region      string
+	today       atomic.Pointer[signingDay]
+	gets        atomic.Pointer[template]
+}
+
+// A bucketURL says where a bucket is. Its path ends with a slash.
+type bucketURL struct {
+	origin, host, path string
 }
 
 type signingDay struct {
@@ -39,8 +46,8 @@ func (p *presigner) day(date string) *signingDay {
 	}
 	scope := []string{date, p.region, "s3", "aws4_request"}
 	d := &signingDay{date: date, scope: strings.Join(scope, "/")}
-	d.credential = s3utils.QueryEncode(url.Values{"X-Amz-Credential": {p.accessKey + "/" + d.scope}})
-	key := []byte("AWS4" + p.secret)
+	d.credential = s3utils.QueryEncode(url.Values{"X-Amz-Credential": {p.credentials.AccessKeyID + "/" + d.scope}})
+	key := []byte("AWS4" + p.credentials.SecretAccessKey)
 	for _, part := range scope {
 		key = digest(hmac.New(sha256.New, key), part)
 	}
@@ -104,7 +111,11 @@ func (p *presigner) template(method string, query url.Values, headers map[string
 	stamp := now.UTC().Format("20060102T150405Z")
 	day := p.day(stamp[:8])
 	parameters := "X-Amz-Algorithm=AWS4-HMAC-SHA256&" + day.credential + "&X-Amz-Date=" + stamp +
-		"&X-Amz-Expires=" + strconv.Itoa(int(valid/time.Second)) + "&X-Amz-SignedHeaders=" + strings.Join(names, "%3B")
+		"&X-Amz-Expires=" + strconv.Itoa(int(valid/time.Second))
+	if token := p.credentials.SessionToken; token != "" {
+		parameters += "&" + s3utils.QueryEncode(url.Values{"X-Amz-Security-Token": {token}})
+	}
+	parameters += "&X-Amz-SignedHeaders=" + strings.Join(names, "%3B")
 	if len(query) > 0 {
 		parameters += "&" + s3utils.QueryEncode(query)
 	}
@@ -118,11 +129,14 @@ func (p *presigner) template(method string, query url.Values, headers map[string
 	}
 }
 
+// scratchSize has room for a URL with a session token, which takes a kilobyte or two.
+const scratchSize = 4 << 10
+
 // scratches are buffers for signing, which would otherwise make most of a pin's garbage.
-var scratches = sync.Pool{New: func() any { return new([1024]byte) }}
+var scratches = sync.Pool{New: func() any { return new([scratchSize]byte) }}
 
 func (t *template) url(key string) string {
-	scratch := scratches.Get().(*[1024]byte)
+	scratch := scratches.Get().(*[scratchSize]byte)
 	defer scratches.Put(scratch)
 	mac := t.day.macs.Get().(hash.Hash)
 	defer t.day.macs.Put(mac)

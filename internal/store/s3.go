@@ -34,13 +34,15 @@ const (
 var errUnmentioned = errors.New("the store's reply does not mention the key")
 
 type s3 struct {
-	core      *minio.Core
-	transport *datedTransport
-	signer    func() (*presigner, error)
-	bucket    string
-	prefix    string // of every key; it is empty, or ends with a slash
-	region    string
-	where     string // for errors
+	core        *minio.Core
+	transport   *datedTransport
+	credentials *credentialCache
+	place       func() (bucketURL, error)
+	presigner   atomic.Pointer[presigner] // that of the latest credentials
+	bucket      string
+	prefix      string // of every key; it is empty, or ends with a slash
+	region      string
+	where       string // for errors
 
 	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
@@ -67,33 +69,58 @@ func NewS3(c config.Store) (Bucket, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}
-	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds:        credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+	s := &s3{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
+	s.credentials = newCredentialCache(c, region, s.ClockOffset)
+	options := minio.Options{
+		Creds:        credentials.New(s.credentials),
 		Secure:       u.Scheme == "https",
 		Region:       region,
 		MaxRetries:   1, // this counts the first attempt
 		Transport:    transport,
 		BucketLookup: lookups[c.Addressing],
-	})
+	}
+	s.core, err = minio.NewCore(u.Host, &options)
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", c.URL, err)
 	}
-	signer := sync.OnceValues(func() (*presigner, error) {
-		// The client knows which stores want the bucket in the host's name.
-		u, err := core.PresignedGetObject(context.Background(), c.Bucket, "key", time.Hour, nil)
-		if err != nil {
-			return nil, err
-		}
-		return &presigner{
-			origin: u.Scheme + "://" + u.Host, host: u.Host, path: strings.TrimSuffix(u.Path, "key"),
-			accessKey: c.AccessKey, secret: c.SecretKey, region: region,
-		}, nil
-	})
-	return &s3{
-		core: core, transport: transport, signer: signer,
-		bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket,
-	}, nil
+	s.place = sync.OnceValues(func() (bucketURL, error) { return locate(u.Host, options, c.Bucket) })
+	return s, nil
 }
+
+// locate has the client sign a URL, because it knows which stores want the bucket in the host's name.
+func locate(host string, options minio.Options, bucket string) (bucketURL, error) {
+	options.Creds = credentials.NewStaticV4("any", "any", "")
+	client, err := minio.New(host, &options)
+	if err != nil {
+		return bucketURL{}, err
+	}
+	u, err := client.PresignedGetObject(context.Background(), bucket, "key", time.Hour, nil)
+	if err != nil {
+		return bucketURL{}, err
+	}
+	return bucketURL{origin: u.Scheme + "://" + u.Host, host: u.Host, path: strings.TrimSuffix(u.Path, "key")}, nil
+}
+
+// signer returns the presigner of the present credentials.
+func (s *s3) signer() (*presigner, error) {
+	present, err := s.credentials.get()
+	if err != nil {
+		return nil, err
+	}
+	signer := s.presigner.Load()
+	if signer != nil && signer.credentials == present {
+		return signer, nil
+	}
+	place, err := s.place()
+	if err != nil {
+		return nil, err
+	}
+	signer = &presigner{bucketURL: place, credentials: present, region: s.region}
+	s.presigner.Store(signer)
+	return signer, nil
+}
+
+func (s *s3) Session() Session { return s.credentials.session() }
 
 // OpenAll is NewS3 for each of a repository's stores.
 func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
