@@ -15,6 +15,8 @@ The SDK got its URLs by repeating the pin. So a first read cost a second commit,
 | No key: the old URL is the proof | It is as strong, but names no hold, and 60 of them are 20 KB. |
 | **Derived from the store's secret key** | Chosen. Every node has it, and whoever else has it can sign URLs anyway. Nodes must share that key. |
 
+Since nodes can use roles, which have no lasting secret, the key also comes from the [keyring](encryption-keys.md).
+
 These were reasoned, not built. A renewal on proof returns the same proof, so only the shard extends one. A week bounds what a former holder can do with it, which is to read again, during an outage, a chain that it could have copied before.
 
 With TLS, a node that restarts alone does not know whose a holder is, and would have refused every renewal. It now takes a valid proof for that too, after the usual check of revocations.

@@ -45,6 +45,15 @@ func KeyOf(source Source) *Key {
 	return &key
 }
 
+// Key returns the key of layer i, which a pin of that layer may need, or nil if it is in the clear.
+func (c *Chain) Key(i int) *Key {
+	if !c.indexes[i].encrypted {
+		return nil
+	}
+	key := c.indexes[i].key
+	return &key
+}
+
 // MoveOnto makes an object that was built on a chain fit on a merged copy of that
 // chain instead, by giving its index the keys of its new ancestors. Nothing of the
 // object may have been read yet.

@@ -141,16 +141,23 @@ func (h *holds) pin(ctx context.Context, snapshot string) (*chain, string, error
 	return c, c.hold.Load().Snapshot(), nil
 }
 
-// pinSurvivors holds as many of the first of some layers as the catalog has, and opens them.
-func (h *holds) pinSurvivors(ctx context.Context, layers []*api.Layer) (*chain, error) {
-	for _, l := range slices.Backward(layers) {
+// pinSurvivors holds as many of the first of a chain's layers as the catalog has, and opens them.
+func (h *holds) pinSurvivors(ctx context.Context, of *chain) (*chain, error) {
+	// The indexes have the layers' keys. The catalog has none for a layer that only children keep.
+	indexes, err := of.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i, l := range slices.Backward(of.record.Layers) {
 		// A refused pin would not say whether the layer or the holder is unknown.
 		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id})
 		if err != nil && !errors.Is(err, api.NotFound) {
 			return nil, err
 		}
 		if answer.GetLayer().GetState() == api.LayerState_LAYER_STATE_SEALED {
-			return h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.PinLayer(ctx, l.Id) })
+			return h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
+				return host.PinLayerWithKey(ctx, l.Id, indexes.Key(i).Bytes())
+			})
 		}
 	}
 	return h.empty(), nil

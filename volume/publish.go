@@ -263,7 +263,7 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last
 // had. That comes from the cache, or from the store until the operator resumes deletion.
 func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*chain, error) {
 	v.dropMerge()
-	survivors, err := v.m.holds.pinSurvivors(ctx, v.base.record.Layers)
+	survivors, err := v.m.holds.pinSurvivors(ctx, v.base)
 	if err != nil {
 		return nil, err
 	}

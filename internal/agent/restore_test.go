@@ -157,3 +157,32 @@ func TestAnAgentSavesNothingInAnotherRepository(t *testing.T) {
 	moved.start()
 	moved.awaitProblem("agent_fenced")
 }
+
+// Only a fork keeps the layer that is left, so the catalog has no key for it, and the volume must bring one.
+func TestAVolumeBuildsOnASurvivorThatHasNoSnapshot(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	holder := h.Status().Holder
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	root := w.chainOf(template)[0]
+	h.open("fork", template)
+	w.writeAt(h.Path("fork", "disk"), slices.Clone(content["disk"]), noise(page), 0)
+	h.checkpoint("fork")
+	h.close("fork")
+	w.eventually("the fork's holds are released", func() bool { return w.holds(holder) == 0 })
+	backup := w.backUp()
+	h.open("vm", template)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	h.checkpoint("vm")
+
+	w.restore(backup)
+	h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
+	w.check(w.sdk.DeleteSnapshot(w.ctx, template))
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), page)
+	saved := h.checkpoint("vm")
+	w.wantSnapshot(saved, content)
+	if w.chainOf(saved)[0].Id != root.Id {
+		t.Error("the checkpoint does not share the template's layer")
+	}
+}
