@@ -573,6 +573,7 @@ func (x *GetCallerResponse) GetGrants() bool {
 }
 
 // The calls that this node has denied, oldest first. Ask every node for the whole record.
+// A reply may stop early; ask again from just after its last time, until one is empty.
 type ListDenialsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`

@@ -173,8 +173,9 @@ type OpenVolumeRequest struct {
 	Vmm   string `protobuf:"bytes,4,opt,name=vmm,proto3" json:"vmm,omitempty"`
 	Force bool   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"` // open it even if it does not fit
 	// Where hosts need grants, give one of these two; see docs/grants.md.
-	Grant         string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                 // it names the snapshot, so `snapshot` may be left out
-	ForkOf        string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"` // an open volume whose chain has the snapshot, and whose terms this one inherits
+	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // it names the snapshot, so `snapshot` may be left out
+	// An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest.
+	ForkOf        string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,8 +416,8 @@ func (x *CreateVolumeResponse) GetVolume() *Volume {
 	return nil
 }
 
-// Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
-// and the namespace that the volume has been writing to.
+// Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
+// namespace that the volume has been writing to, and need name no snapshot.
 type ExtendVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -33,6 +33,7 @@ type AddForwardedRequest struct {
 	Terms          *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	Refusal        string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"` // a reason, such as "not_granted", or empty
 	RefusalMessage string `protobuf:"bytes,22,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
+	Namespace      string `protobuf:"bytes,23,opt,name=namespace,proto3" json:"namespace,omitempty"` // takes the place of the request's own
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *AddForwardedRequest) GetRefusal() string {
 func (x *AddForwardedRequest) GetRefusalMessage() string {
 	if x != nil {
 		return x.RefusalMessage
+	}
+	return ""
+}
+
+func (x *AddForwardedRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
 	}
 	return ""
 }
@@ -2334,14 +2342,15 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x8a\x02\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xa8\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
 	"\x18parent_published_unix_ms\x18\x0e \x01(\x03R\x15parentPublishedUnixMs\x12(\n" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
-	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\"\"\n" +
+	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"\"\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
 	"\x11LookUpHoldRequest\x12\x12\n" +

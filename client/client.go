@@ -21,7 +21,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
-	"github.com/tidemark/tidemark/internal/certs"
 )
 
 // The errors that do not come from a node.
@@ -37,10 +36,17 @@ var (
 type Config struct {
 	// Nodes are the URLs of some of the cluster's nodes.
 	Nodes []string
-	// Credential is the path of a file from `tidemark certs issue`. It cannot
-	// be combined with NodeHTTP, which would have to present it.
+	// Credential is the path of a file from `tidemark certs issue`. When a renewed
+	// one replaces that file, the Client takes it up.
 	Credential string
-	// NodeHTTP and StoreHTTP replace the default HTTP clients.
+	// APIKey is the secret from `tidemark api-key create`. With one, the caller is the
+	// key's bearer, even if there is a Credential too.
+	APIKey string
+	// Authority is the path of the authority's certificate, by which a caller with no
+	// Credential trusts the nodes. The default is the system's authorities.
+	Authority string
+	// NodeHTTP and StoreHTTP replace the default HTTP clients. NodeHTTP cannot be
+	// combined with the three above, which it would have to present.
 	NodeHTTP, StoreHTTP *http.Client
 }
 
@@ -48,6 +54,8 @@ type Config struct {
 type Client struct {
 	rpc   *route.Router
 	store *http.Client
+	// redeeming has the tokens of the grants whose requests are under way.
+	redeeming sync.Map
 
 	mu      sync.Mutex
 	owed    int // requests that could leave a hold behind
@@ -57,17 +65,11 @@ type Client struct {
 
 // New returns a Client. It does not wait for the cluster.
 func New(cfg Config) (*Client, error) {
-	if cfg.Credential != "" {
-		if cfg.NodeHTTP != nil {
-			return nil, errors.New("give Credential or NodeHTTP, not both")
-		}
-		credential, err := certs.Load(cfg.Credential)
-		if err != nil {
-			return nil, err
-		}
-		cfg.NodeHTTP = route.DefaultHTTP(credential.ClientTLS())
+	nodeHTTP, err := cfg.HTTP()
+	if err != nil {
+		return nil, err
 	}
-	rpc, err := route.New(cfg.Nodes, cfg.NodeHTTP)
+	rpc, err := route.New(cfg.Nodes, nodeHTTP)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +131,12 @@ func (c *Client) Fence(ctx context.Context, holder, reason string) error {
 // Snapshot returns a snapshot and its chain, root first, by ID or by name. It
 // protects nothing.
 func (c *Client) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []*api.Layer, error) {
-	resp, err := following(ctx, c, snapshot, func(id string) (*api.GetSnapshotResponse, error) {
-		return c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id})
+	return c.snapshot(ctx, snapshot, nil)
+}
+
+func (c *Client) snapshot(ctx context.Context, snapshot string, cited []string) (*api.Snapshot, []*api.Layer, error) {
+	resp, err := following(ctx, c, snapshot, cited, func(id string) (*api.GetSnapshotResponse, error) {
+		return c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, CitedHolds: cited})
 	})
 	return resp.GetSnapshot(), resp.GetChain(), err
 }

@@ -121,7 +121,7 @@ func (d *Draft) Seal(ctx context.Context) error {
 	if err := d.Upload(ctx); err != nil {
 		return err
 	}
-	_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head()})
+	_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head(), CitedHolds: []string{d.ID()}})
 	return err
 }
 
@@ -183,6 +183,10 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
+		}
+		req.CitedHolds = []string{d.ID()}
+		if o.Follows != "" || o.CopyOf != "" { // those are on a chain that the AddLayers cited
+			req.CitedHolds = append(req.CitedHolds, d.req.CitedHolds[:min(len(d.req.CitedHolds), 2)]...)
 		}
 		d.publish = req
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Host is one life of one machine that runs VMs. It owns holds.
@@ -20,6 +19,10 @@ type Host struct {
 
 	journal *Journal // may be nil
 	owner   string
+
+	// These are set by WithGrant and Citing.
+	grant string
+	cited []string
 }
 
 // ID returns the holder's ID.
@@ -30,9 +33,12 @@ func (h *Host) Client() *Client { return h.c }
 
 // Pin protects a snapshot's chain until the Hold is released, even if the
 // snapshot is deleted. It takes an ID or a name. After an error there is
-// nothing to release.
+// nothing to release. Under a grant, it takes that snapshot's ID, or "".
 func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
-	return following(ctx, h.c, snapshot, func(id string) (*Hold, error) {
+	if h.grant != "" {
+		return h.pinGranted(ctx, snapshot)
+	}
+	return following(ctx, h.c, snapshot, h.cited, func(id string) (*Hold, error) {
 		return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: id}})
 	})
 }
@@ -50,8 +56,15 @@ func (h *Host) PinLayerWithKey(ctx context.Context, layer string, key []byte) (*
 }
 
 func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
-	req.Token = ids.NewToken().String()
+	token, done, err := h.newToken()
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	req.Token = token
 	req.Holder = h.id
+	req.Grant = h.grant
+	req.CitedHolds = h.cited
 	req.Presign = true
 	req.PackUrls = true
 	n := h.note(req.Token)
@@ -70,14 +83,27 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 
 // AddLayers stacks new layers on a parent layer, or starts a chain if parent
 // is empty. It moves no bytes; the Draft does, and must be released. After an
-// error there is nothing to release. The namespace "default" pays for the layers.
+// error there is nothing to release. The namespace of the grant or of the API key
+// pays for the layers, or else "default".
 func (h *Host) AddLayers(ctx context.Context, parent string, sources ...Source) (*Draft, error) {
 	return h.AddLayersIn(ctx, "", parent, sources...)
 }
 
 // AddLayersIn is AddLayers with the namespace that pays for the layers until they are deleted.
 func (h *Host) AddLayersIn(ctx context.Context, namespace, parent string, sources ...Source) (*Draft, error) {
-	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true, Namespace: namespace}
+	return h.addLayers(ctx, &api.AddLayersRequest{Parent: parent, Presign: true, Namespace: namespace}, sources)
+}
+
+func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources []Source) (*Draft, error) {
+	token, done, err := h.newToken()
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	req.Token = token
+	req.Holder = h.id
+	req.Grant = h.grant
+	req.CitedHolds = h.cited
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 		req.EncryptionKey = s.Key

@@ -82,6 +82,12 @@ func JournalOwners(path string) ([]string, error) {
 	return owners, nil
 }
 
+// JournalHasToken reports whether a journal has a request with this token. Like JournalOwners, it takes no lock.
+func JournalHasToken(path, token string) bool {
+	lines, _ := ledger.Read(path) // what cannot be read has no token
+	return lines[token] != nil
+}
+
 // TakeOver attests that no other copy of the journal is in use, so that Recover
 // treats no hold as Foreign. Like a fence, it is taken at its word.
 func (j *Journal) TakeOver() {
@@ -97,7 +103,10 @@ func (j *Journal) Close() error { return j.ledger.Close() }
 // Journalled returns the same holder, with its requests written to j first.
 // The owner says what they are for, such as a VM's name; Recover asks about it.
 func (h *Host) Journalled(j *Journal, owner string) *Host {
-	return &Host{c: h.c, id: h.id, journal: j, owner: owner}
+	journalled := *h
+	journalled.journal = j
+	journalled.owner = owner
+	return &journalled
 }
 
 // A Kept is a hold of a running owner. Unless it is Lost, it has a Hold or a

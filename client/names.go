@@ -30,10 +30,14 @@ func (c *Client) MoveName(ctx context.Context, name, from, to string) error {
 // Resolve returns the ID that a name points to, or an ID as it is. It protects
 // nothing; give the name itself to Host.Pin.
 func (c *Client) Resolve(ctx context.Context, snapshot string) (string, error) {
+	return c.resolve(ctx, snapshot, nil)
+}
+
+func (c *Client) resolve(ctx context.Context, snapshot string, cited []string) (string, error) {
 	if !IsName(snapshot) {
 		return snapshot, nil
 	}
-	resp, err := c.rpc.GetName(ctx, &api.GetNameRequest{Name: snapshot})
+	resp, err := c.rpc.GetName(ctx, &api.GetNameRequest{Name: snapshot, CitedHolds: cited})
 	return resp.GetSnapshot(), err
 }
 
@@ -48,12 +52,12 @@ func (c *Client) Names(ctx context.Context, prefix, snapshot string) iter.Seq2[*
 
 // following makes a call on a snapshot that may be given by name. If that
 // snapshot is gone, the name has moved on, and so does the call.
-func following[T any](ctx context.Context, c *Client, snapshot string, call func(id string) (T, error)) (result T, err error) {
+func following[T any](ctx context.Context, c *Client, snapshot string, cited []string, call func(id string) (T, error)) (result T, err error) {
 	if !IsName(snapshot) {
 		return call(snapshot)
 	}
 	for tried := ""; ; {
-		id, failure := c.Resolve(ctx, snapshot)
+		id, failure := c.resolve(ctx, snapshot, cited)
 		if failure != nil {
 			return result, failure
 		} else if id == tried {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,9 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	switch {
 	case resp.GetHold().GetReleased():
 		n.end()
+		if granted, ok := any(req).(interface{ GetGrant() string }); ok && granted.GetGrant() != "" {
+			return none, fmt.Errorf("%w: %w", ErrGrantUsed, ErrReleased)
+		}
 		return none, ErrReleased
 	case err == nil:
 		n.granted()

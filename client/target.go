@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -12,6 +13,9 @@ import (
 // by the ID of its last layer, or by the ID of a hold on it. The last two work
 // for as long as the chain is held, even if its snapshot has been deleted.
 func (h *Host) PinAny(ctx context.Context, target string) (*Hold, error) {
+	if h.grant != "" {
+		return h.Pin(ctx, target)
+	}
 	if _, err := ids.ParseLayer(target); err == nil {
 		return h.PinLayer(ctx, target)
 	}
@@ -25,5 +29,5 @@ func (h *Host) PinAny(ctx context.Context, target string) (*Hold, error) {
 	if found.Hold.Released {
 		return nil, fmt.Errorf("hold %s: %w", target, ErrReleased)
 	}
-	return h.PinLayerWithKey(ctx, found.Hold.Layer, found.EncryptionKey)
+	return h.Citing(slices.Concat(h.cited, []string{target})...).PinLayerWithKey(ctx, found.Hold.Layer, found.EncryptionKey)
 }

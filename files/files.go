@@ -161,7 +161,7 @@ func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.
 	}
 	if j.onHold != nil {
 		// The draft still protects the chain, even if the snapshot is already deleted.
-		hold, err := j.host.PinLayerWithKey(ctx, draft.Head(), draft.EncryptionKey())
+		hold, err := j.host.Citing(draft.ID()).PinLayerWithKey(ctx, draft.Head(), draft.EncryptionKey())
 		if err != nil {
 			return snapshot, fmt.Errorf("holding the new chain: %w", err)
 		}

@@ -75,6 +75,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 		return nil, err
 	}
 	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
+	o.Parent = cmp.Or(o.Parent, host.GrantedSnapshot())
 	if o.Parent == "" {
 		object, err := j.buildRoot(ctx, o, inputs)
 		if err != nil {
@@ -87,6 +88,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+	j.host = host.Citing(hold.ID())
 	kept, objects, err := j.buildOn(ctx, hold, o, inputs)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	if err != nil {
 		return nil, err
 	}
-	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress}
+	j := &job{host: host.Citing(hold.ID()), encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress}
 	defer j.close()
 	merged, err := j.merge(ctx, chain, kept)
 	if err != nil {

@@ -29,9 +29,11 @@ import (
 	"github.com/tidemark/tidemark/internal/trunk"
 )
 
+// startSecureCluster starts that of a fleet with one tenant. grants_test.go has one whose hosts need grants.
 func startSecureCluster(t *testing.T, shards int) *local.Cluster {
 	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB, c.Testing.Filler = 32, true
+		c.Access.Grants = false
 	}})
 }
 
@@ -163,6 +165,16 @@ var mayCall = map[protoreflect.Name]string{
 	"ListNames":      "admin user",
 	"GetTopology":    "admin host other-host user other-user",
 
+	"GetCaller": "admin host other-host user other-user",
+
+	"ListNamespaces": "admin user other-user",
+	"GetNamespace":   "admin user",
+	"SetRetention":   "admin user",
+	"PlanRetention":  "admin user",
+	"SetExpiry":      "admin user",
+	"GetQuota":       "admin",
+	"SetQuota":       "admin",
+
 	"AdminService":  "admin",
 	"AccessService": "admin",
 	"PeerService":   "",
@@ -207,7 +219,7 @@ func everyCall(c *cast) {
 func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	service, key := method.Parent(), method.Parent().Name()
 	request := map[string]any{}
-	if key == "RepositoryService" {
+	if key == "RepositoryService" || key == "TenantService" || method.Name() == "GetCaller" {
 		key = method.Name()
 		c.furnish()
 		for name, value := range c.fields {
@@ -342,9 +354,7 @@ func trespass(c *cast) {
 	stranger, err := certs.Load(filepath.Join(dir, "node.pem"))
 	c.check(err)
 	forged := c.owner.ClientTLS()
-	forged.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &stranger.ClientTLS().Certificates[0], nil
-	}
+	forged.GetClientCertificate = stranger.ClientTLS().GetClientCertificate
 	for name, settings := range map[string]*tls.Config{"a node took a stranger": forged, "a stranger took a node": stranger.ClientTLS()} {
 		if resp, err := route.DefaultHTTP(settings).Get(node + "/healthz"); err == nil {
 			resp.Body.Close()

@@ -226,7 +226,10 @@ func (w *world) floodWithPublishes(service api.RepositoryServiceClient, req *api
 // then restarts knows no holder, and its shard's new leader has heard of no load.
 func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
 	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) { c.CacheMiB = 32 }}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Access.Grants = false
+	}}))
 	worker := w.issue(certs.Order{Role: certs.Host, Name: "worker"})
 	eventually(w, "a holder is at home on shard 1", func() bool {
 		var err error

@@ -143,6 +143,10 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.next = &uploaded{chain: a.chain(record.Next.Chain), generation: record.Next.Generation}
 		v.next.chain.Retain()
 	}
+	if record.Extension != nil {
+		v.extension = a.chain(*record.Extension)
+		v.extension.Retain()
+	}
 	m.volumes[record.Name] = v
 	return nil
 }

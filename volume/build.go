@@ -38,9 +38,14 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	if err != nil {
 		return nil, err
 	}
+	cited, err := v.citations(ctx, p.chain)
+	if err != nil {
+		return nil, err
+	}
 	difference := difference{view: view, base: base, parent: below, covers: p.covers}
 	return v.m.store(ctx, newLayer{
 		namespace: v.namespace,
+		cited:     cited,
 		relative:  p.chain,
 		above:     p.chain.depth(),
 		sizes:     view.Sizes(),
@@ -63,7 +68,8 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 
 // A newLayer describes the layer of a checkpoint or of a merge.
 type newLayer struct {
-	namespace string // which pays for it
+	namespace string   // which pays for it
+	cited     []string // the holds that allow it
 	// The layer lies on the first layers of relative, as many as above says.
 	relative  *chain
 	above     int
@@ -101,7 +107,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 		return nil, err
 	}
 	source.Key = object.Key.Bytes()
-	c, err := m.holds.addLayer(ctx, l.namespace, below, source, l.sizes)
+	c, err := m.holds.addLayer(ctx, l.namespace, l.cited, below, source, l.sizes)
 	if err != nil {
 		return nil, err
 	}

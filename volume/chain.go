@@ -19,6 +19,9 @@ type chain struct {
 	holds  *holds
 	record chainRecord
 	users  atomic.Int64
+	// rescued marks a checkpoint that a new grant has allowed after the base's hold was
+	// lost. No hold reaches the base, so the checkpoint cannot say that it follows that.
+	rescued bool
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}
@@ -137,7 +140,11 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	hold, err := host.PinLayerWithKey(ctx, c.head(), c.record.Key)
+	cited, err := holdsOf(ctx, c) // that hold may only be in doubt
+	if err != nil {
+		return nil, err
+	}
+	hold, err := host.Citing(cited...).PinLayerWithKey(ctx, c.head(), c.record.Key)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
 		c.unheld.Store(&err)

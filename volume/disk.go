@@ -78,6 +78,11 @@ type volumeRecord struct {
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // oldest first
+
+	// Terms are those of the volume's latest grant, for Status. The nodes go by its holds.
+	Terms *api.Terms `json:"terms,omitempty"`
+	// Extension has the hold of a grant that no checkpoint has used yet; see terms.go.
+	Extension *chainRecord `json:"extension,omitempty"`
 }
 
 // idsPerClaim is how many IDs one synced write of idsFile is good for.

@@ -130,19 +130,9 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 	return h.host.Load().Journalled(h.journal, owner), nil
 }
 
-// pin holds a snapshot's chain and opens it. It also returns the snapshot's ID.
-func (h *holds) pin(ctx context.Context, snapshot string) (*chain, string, error) {
-	ctx, cancel := within(ctx, h.tasks.ctx)
-	defer cancel()
-	c, err := h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.Pin(ctx, snapshot) })
-	if err != nil {
-		return nil, "", err
-	}
-	return c, c.hold.Load().Snapshot(), nil
-}
-
 // pinSurvivors holds as many of the first of a chain's layers as the catalog has, and opens them.
-func (h *holds) pinSurvivors(ctx context.Context, of *chain) (*chain, error) {
+// With an extension, only the layers that the cited holds reach count.
+func (h *holds) pinSurvivors(ctx context.Context, of *chain, cited []string, extended bool) (*chain, error) {
 	// The indexes have the layers' keys. The catalog has none for a layer that only children keep.
 	indexes, err := of.indexes(ctx)
 	if err != nil {
@@ -150,13 +140,14 @@ func (h *holds) pinSurvivors(ctx context.Context, of *chain) (*chain, error) {
 	}
 	for i, l := range slices.Backward(of.record.Layers) {
 		// A refused pin would not say whether the layer or the holder is unknown.
-		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id})
-		if err != nil && !errors.Is(err, api.NotFound) {
+		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id, CitedHolds: cited})
+		absent := errors.Is(err, api.NotFound) || extended && errors.Is(err, api.NotGranted)
+		if err != nil && !absent {
 			return nil, err
 		}
 		if answer.GetLayer().GetState() == api.LayerState_LAYER_STATE_SEALED {
 			return h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
-				return host.PinLayerWithKey(ctx, l.Id, indexes.Key(i).Bytes())
+				return host.Citing(cited...).PinLayerWithKey(ctx, l.Id, indexes.Key(i).Bytes())
 			})
 		}
 	}
@@ -188,13 +179,13 @@ func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.H
 }
 
 // addLayer begins a chain that has one layer above some others, and files of these sizes.
-func (h *holds) addLayer(ctx context.Context, namespace string, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
+func (h *holds) addLayer(ctx context.Context, namespace string, cited []string, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
 	owner := rand.Text()
 	host, err := h.journalled(ctx, owner)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := host.AddLayersIn(ctx, namespace, headOf(below), source)
+	draft, err := host.Citing(cited...).AddLayersIn(ctx, namespace, headOf(below), source)
 	if err != nil {
 		return nil, err
 	}

@@ -133,18 +133,22 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 type OpenOptions struct {
 	// Memory names the file that will be mapped, if the volume has it. See Volume.Mapped.
 	Memory string
+	// Where hosts need grants, Open takes a Grant or ForkOf, and Create a Grant. The
+	// volume then inherits the terms of ForkOf, whose chain must have the snapshot.
+	Grant  string
+	ForkOf *Volume
 }
 
 // Open makes a volume of a snapshot, which is given by its ID or its name. It
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		base, id, err := m.holds.pin(ctx, snapshot)
+		base, id, err := m.holds.pin(ctx, snapshot, o)
 		if err != nil {
 			return nil, err
 		}
 		defer base.Release()
-		v, err := m.newVolume(volumeRecord{Name: name, Origin: snapshot, Snapshot: id}, base, nil, o)
+		v, err := m.newVolume(volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms()}, base, nil, o)
 		if err != nil {
 			return nil, err
 		}
@@ -153,10 +157,23 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 	})
 }
 
-// Create makes a volume of files that are all zeros. It needs no catalog.
-func (m *Manager) Create(_ context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
+// Create makes a volume of files that are all zeros. Without a grant it needs no catalog.
+func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		return m.newVolume(volumeRecord{Name: name}, m.holds.empty(), sizes, o)
+		if o.Grant == "" {
+			return m.newVolume(volumeRecord{Name: name}, m.holds.empty(), sizes, o)
+		}
+		extension, err := m.holds.redeem(ctx, o.Grant)
+		if err != nil {
+			return nil, err
+		}
+		v, err := m.newVolume(volumeRecord{Name: name, Terms: extension.terms(), Extension: &extension.record}, m.holds.empty(), sizes, o)
+		if err != nil {
+			extension.Release()
+			return nil, err
+		}
+		v.setExtension(extension)
+		return v, nil
 	})
 }
 

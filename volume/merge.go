@@ -30,6 +30,7 @@ type merge struct {
 func (v *Volume) startMerge(urgency layer.Urgency) {
 	base := v.base
 	namespace := v.namespace
+	extension := v.extension
 	ctx, cancel := context.WithCancel(v.ctx)
 	m := &merge{covers: base.depth(), cancel: cancel, done: make(chan struct{})}
 	v.merge = m
@@ -37,7 +38,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 	started := v.m.tasks.start(func() {
 		defer close(m.done)
 		defer base.Release()
-		m.merged, m.err = v.m.merge(ctx, namespace, base, urgency)
+		m.merged, m.err = v.m.merge(ctx, namespace, extension, base, urgency)
 		if m.err != nil && ctx.Err() == nil {
 			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
 		}
@@ -49,7 +50,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 }
 
 // merge returns a shorter chain with the same files, or nil if that is not worth making.
-func (m *Manager) merge(ctx context.Context, namespace string, base *chain, urgency layer.Urgency) (*chain, error) {
+func (m *Manager) merge(ctx context.Context, namespace string, extension, base *chain, urgency layer.Urgency) (*chain, error) {
 	indexes, err := base.indexes(ctx)
 	if indexes == nil {
 		return nil, err
@@ -65,12 +66,17 @@ func (m *Manager) merge(ctx context.Context, namespace string, base *chain, urge
 	if !worthwhile {
 		return nil, nil
 	}
+	cited, err := holdsOf(ctx, extension, base)
+	if err != nil {
+		return nil, err
+	}
 	memory := m.memory.checkpoints
 	if urgency == layer.Background {
 		memory = m.memory.merges
 	}
 	merged, err := m.store(ctx, newLayer{
 		namespace: namespace,
+		cited:     cited,
 		relative:  base,
 		above:     from,
 		sizes:     base.Sizes(),

@@ -58,7 +58,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	v.next = &uploaded{chain: next, generation: generation}
 
 	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
-	if !v.extendsBase(next) {
+	if !v.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
 	}
 	snapshot, err := v.finish(ctx, options)
@@ -151,6 +151,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	}
 	record.Base = *record.Next
 	record.Next = nil
+	record.Extension = nil // the new base has its terms
 	if err := v.saveDurably(record); err != nil {
 		return err
 	}
@@ -164,6 +165,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	v.mu.Unlock()
 	v.next = nil
 	old.Release()
+	v.setExtension(nil)
 	next.chain.connect()
 	return nil
 }
@@ -232,7 +234,8 @@ func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*cha
 	defer view.Release()
 	if v.base.problem() == nil {
 		next, err := v.uploadOnHeldChain(ctx, view, last)
-		if !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
+		// Where callers must cite holds, a lost one is refused before its layer is looked for.
+		if !errors.Is(err, api.NotGranted) && !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
 			return next, err
 		}
 	}
@@ -263,7 +266,11 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last
 // had. That comes from the cache, or from the store until the operator resumes deletion.
 func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*chain, error) {
 	v.dropMerge()
-	survivors, err := v.m.holds.pinSurvivors(ctx, v.base)
+	cited, err := v.citations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	survivors, err := v.m.holds.pinSurvivors(ctx, v.base, cited, v.extension != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -272,5 +279,10 @@ func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*ch
 		v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
 			"volume", v.name, "lost", v.base.depth()-survivors.depth())
 	}
-	return v.uploadOn(ctx, parent{survivors, survivors.depth()}, view)
+	next, err := v.uploadOn(ctx, parent{survivors, survivors.depth()}, view)
+	if err != nil {
+		return nil, err
+	}
+	next.rescued = v.extension != nil
+	return next, nil
 }

@@ -33,11 +33,12 @@ type Volume struct {
 	namespace  string    // of the latest checkpoint
 	closed     bool
 
-	mu      sync.Mutex
-	record  volumeRecord
-	base    *chain
-	last    <-chan struct{} // closed once all checkpoints so far have ended
-	failure error           // of the last checkpoint
+	mu        sync.Mutex
+	record    volumeRecord
+	base      *chain
+	extension *chain          // as in the record; changing it takes publishing too
+	last      <-chan struct{} // closed once all checkpoints so far have ended
+	failure   error           // of the last checkpoint
 }
 
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
@@ -127,6 +128,8 @@ type Status struct {
 	StoredBytes, VisibleBytes int64
 	// Layers has the same for each layer, root first.
 	Layers []LayerStatus
+	// Terms are those of the volume's latest grant, or nil.
+	Terms *api.Terms
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
 }
@@ -135,6 +138,7 @@ type Status struct {
 func (v *Volume) Status() Status {
 	v.mu.Lock()
 	status := Status{Origin: v.record.Origin, Snapshot: v.record.Snapshot, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
+	status.Terms = v.record.Terms
 	base := v.base
 	v.mu.Unlock()
 	view, err := v.view()
@@ -250,6 +254,7 @@ func (v *Volume) letGo() {
 		v.next.chain.Release()
 		v.next = nil
 	}
+	v.setExtension(nil)
 	if v.base != nil {
 		v.base.Release()
 	}

@@ -44,6 +44,8 @@ type Router struct {
 	watchTimer *time.Timer
 	watching   bool      // the timer is set for the attempts, and not only for the next refresh
 	refreshed  time.Time // when a node was last asked who leads
+
+	reconnected time.Time
 }
 
 // An attempt is one try of a call. It is also that try's context, which is how
@@ -156,6 +158,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var pause backoff.Backoff
 	var failed *node
 	var last error
+	var reconnections int
 	patience, room := firstPatience, place{lane: r.lane(to)}
 	defer room.leave()
 	for {
@@ -178,6 +181,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		switch {
 		case err == nil:
 			return resp, nil
+		case refused != nil && refused.Reason == api.Unauthenticated && a.mismatch == nil && reconnections < maxReconnections:
+			reconnections++
+			r.reconnect(a.started)
+			continue
 		case refused != nil && !refused.Reason.Retryable():
 			return nil, refused
 		case refused != nil:
@@ -206,6 +213,23 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			return nil, unanswered(err, last)
 		}
 	}
+}
+
+// maxReconnections is two, because a connection that was busy may outlast the first.
+const maxReconnections = 2
+
+// reconnect drops all connections, unless that was done since a call began. A connection
+// keeps the certificate of its handshake, which may have been renewed since and then have lapsed.
+func (r *Router) reconnect(since time.Time) {
+	r.mu.Lock()
+	if r.reconnected.Before(since) {
+		r.reconnected = time.Now()
+		for _, n := range r.known {
+			n.disconnect()
+		}
+	}
+	r.mu.Unlock()
+	r.http.CloseIdleConnections()
 }
 
 // begin picks a node, and shows the attempt to the watch.

@@ -46,6 +46,7 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 		return addLayers(ctx, r, namespace, parent, sources)
 	})
 	r.asHolder(cmd)
+	r.showsAuthority(cmd)
 	cmd.Flags().StringVar(&parent, "parent", "", "the `LAYER` to build on; none starts a new chain")
 	cmd.Flags().StringVar(&namespace, "namespace", "", `which pays for the layers (default "default")`)
 	root.AddCommand(cmd)

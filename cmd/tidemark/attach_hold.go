@@ -67,14 +67,14 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		return nil, err
 	}
 	if earlier != nil {
-		return host.PinLayerWithKey(ctx, earlier.Hold.Head(), earlier.Hold.EncryptionKey())
+		return host.Citing(earlier.Hold.ID()).PinLayerWithKey(ctx, earlier.Hold.Head(), earlier.Hold.EncryptionKey())
 	}
 	hold, err := host.PinAny(ctx, target)
 	if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
 		// The hold of another address may be another VM's, so this run takes its own.
-		head := a.headLeftOf(ctx, dir, target)
-		if head != "" {
-			return host.PinLayer(ctx, head)
+		left := a.holdLeftOf(ctx, dir, target)
+		if left != nil {
+			return host.Citing(left.ID()).PinLayerWithKey(ctx, left.Head(), left.EncryptionKey())
 		}
 	}
 	return hold, err
@@ -124,8 +124,8 @@ func (a *attachment) openPatiently(ctx context.Context, path string) (*client.Jo
 	}
 }
 
-// headLeftOf returns the head of a deleted snapshot that a dead run still holds, or "".
-func (a *attachment) headLeftOf(ctx context.Context, dir, target string) string {
+// holdLeftOf returns the hold that a dead run still has on a deleted snapshot, or nil.
+func (a *attachment) holdLeftOf(ctx context.Context, dir, target string) *client.Hold {
 	// After an error here, the caller's own error is the one to report.
 	paths, _ := journalsIn(dir, func(owner string) bool {
 		served, _ := parseOwner(owner)
@@ -135,10 +135,10 @@ func (a *attachment) headLeftOf(ctx context.Context, dir, target string) string 
 		kept, _ := a.recoverJournal(ctx, path, isVM)
 		found := holdOf(kept, target)
 		if found != nil {
-			return found.Hold.Head()
+			return found.Hold
 		}
 	}
-	return ""
+	return nil
 }
 
 func holdOf(kept []client.Kept, target string) *client.Kept {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,21 +71,25 @@ host name or address in its URL, and a host's is what it registers as.`,
 }
 
 func certsRevoke() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "revoke ID",
-		Short: "Make every node refuse a credential, for ever",
-		Long: `Revoke needs an admin's credential. The authority's issued.txt has the IDs. It fences
+	return revokeCommand("Make every node refuse a credential, for ever", "certs revoke host-9f2c41d07be35a6c88d1",
+		`Revoke needs an admin's credential. The authority's issued.txt has the IDs. It fences
 nobody: a host's holds stay until it releases them with a new credential, or is fenced.
-A node that cannot be reached learns of it from the bucket, within seconds of its return.`,
-		Example: "  tidemark certs revoke host-9f2c41d07be35a6c88d1",
-		Args:    cobra.ExactArgs(1),
-	}
-	r := newRemote(cmd, briefly, func(_ context.Context, r *remote, args []string) error {
-		if r.credential == nil {
-			return fmt.Errorf("%w: name an admin's credential with --credential or TIDEMARK_CREDENTIAL", errUsage)
+A node that cannot be reached learns of it from the bucket, within seconds of its return.`)
+}
+
+// revokeCommand serves for certificates, API keys and grants, which are all on one list.
+func revokeCommand(short, example, long string) *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke ID", Short: short, Long: long, Example: "  tidemark " + example, Args: cobra.ExactArgs(1)}
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		nodes, err := r.accessNodes(ctx)
+		if err != nil {
+			return err
 		}
-		return r.confirmed(cmd, "The credential "+args[0]+" will never work again.", func(ctx context.Context) error {
-			return r.revoke(ctx, args[0])
+		if strings.HasPrefix(args[0], "tm") { // do not print it
+			return fmt.Errorf("%w: that is a secret or a grant; give its ID", errUsage)
+		}
+		return r.confirmed(cmd, args[0]+" will never work again.", func(ctx context.Context) error {
+			return r.revoke(ctx, nodes, args[0])
 		})
 	})
 	r.asksFirst(cmd)
@@ -94,14 +99,10 @@ A node that cannot be reached learns of it from the bucket, within seconds of it
 
 // revoke tells every node, so that those in reach refuse the credential at
 // once. It is enough that one has put it into the bucket.
-func (r *remote) revoke(ctx context.Context, id string) error {
-	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
-	if err != nil {
-		return err
-	}
+func (r *remote) revoke(ctx context.Context, nodes []string, id string) (err error) {
 	for {
 		done := false
-		for _, url := range topology.Nodes {
+		for _, url := range nodes {
 			try, cancel := context.WithTimeout(ctx, 3*time.Second)
 			_, err = api.NewAccessServiceClient(r.http, url).Revoke(try, &api.RevokeRequest{Credential: id})
 			cancel()

@@ -9,6 +9,7 @@ import (
 )
 
 func init() {
+	var cited []string
 	cmd := &cobra.Command{
 		Use:     "layer LAYER",
 		Short:   "Show a layer",
@@ -16,12 +17,13 @@ func init() {
 		Args:    cobra.ExactArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		resp, err := r.Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: args[0]})
+		resp, err := r.Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: args[0], CitedHolds: cited})
 		if err != nil {
 			return err
 		}
 		r.layers(resp.Layer)
 		return r.object(resp, nil)
 	})
+	citesHolds(cmd, &cited)
 	root.AddCommand(cmd)
 }

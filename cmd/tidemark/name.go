@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -42,10 +44,14 @@ func changeName(cmd *cobra.Command) func(ctx context.Context, r *remote, name, s
 func (r *remote) namesOf(ctx context.Context, snapshot string) (map[string][]string, error) {
 	names := map[string][]string{}
 	prefixes := []string{""}
-	if snapshot == "" && r.credential != nil && r.credential.Role == certs.User {
+	if snapshot == "" && r.who != nil && r.who.Role == certs.User {
 		prefixes = nil
-		for _, namespace := range r.credential.Namespaces {
-			prefixes = append(prefixes, namespace+"/")
+		for _, namespace := range slices.Concat(r.who.Namespaces, r.who.ReadOnly) {
+			prefix, isPattern := strings.CutSuffix(namespace, "*")
+			if !isPattern {
+				prefix += "/"
+			}
+			prefixes = append(prefixes, prefix)
 		}
 	}
 	for _, prefix := range prefixes {
@@ -53,7 +59,9 @@ func (r *remote) namesOf(ctx context.Context, snapshot string) (map[string][]str
 			if err != nil {
 				return nil, err
 			}
-			names[n.Snapshot] = append(names[n.Snapshot], n.Name)
+			if !slices.Contains(names[n.Snapshot], n.Name) { // a key's namespaces may overlap
+				names[n.Snapshot] = append(names[n.Snapshot], n.Name)
+			}
 		}
 	}
 	return names, nil

@@ -35,6 +35,7 @@ const registeringTime = 2 * time.Second
 // holdsWhileRunning gives cmd the flag that r.ownHost needs.
 func (r *remote) holdsWhileRunning(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.holder, "holder", "", "take holds as this `ID` (default $TIDEMARK_HOLDER, or one for this machine's command line)")
+	r.showsAuthority(cmd)
 }
 
 // ownHost returns a registered Host whose holds a later run releases if this
@@ -62,6 +63,10 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	if err := r.releaseLeftovers(ctx, dir); err != nil && ctx.Err() == nil {
 		fmt.Fprintln(os.Stderr, "tidemark: an earlier run left holds, and the next will try again to release them:", escapeLines(err.Error()))
 	}
+	if err := r.refuseUsedGrant(dir); err != nil {
+		return nil, err
+	}
+	host = host.Citing(r.cited...).WithGrant(r.grant)
 	for {
 		// Another run may take a new journal for a dead one's before it is locked.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, rand.Text()+".journal"))

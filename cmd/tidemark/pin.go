@@ -46,6 +46,7 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		return r.object(resp, nil)
 	})
 	r.asHolder(cmd)
+	r.showsAuthority(cmd)
 	cmd.Flags().BoolVar(&presign, "presign", false, "also print a URL for each layer, valid for up to an hour, and with --json the chain's key")
 	root.AddCommand(cmd)
 }

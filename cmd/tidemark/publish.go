@@ -38,6 +38,7 @@ chain is then kept until the snapshot is deleted.`,
 		return r.published(resp.Snapshot)
 	})
 	r.asHolder(cmd)
+	citesHolds(cmd, &req.CitedHolds)
 	flags := cmd.Flags()
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")

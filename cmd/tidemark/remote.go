@@ -15,7 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/apikey"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/clusterfile"
 )
@@ -35,10 +35,13 @@ type remote struct {
 	nodes          []string
 	clusterFile    string
 	credentialFile string
-	credential     *certs.Credential // or nil
-	http           *http.Client      // presents it to nodes
+	authorityFile  string
+	who            *certs.Identity // of the API key or the credential, or nil
+	http           *http.Client    // presents that to nodes
 	timeout        time.Duration
 	holder         string
+	grant          string
+	cited          []string
 	journal        *client.Journal // set by ownHost
 	yes            bool
 }
@@ -58,8 +61,8 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		ctx, cancel := r.limit(cmd.Context())
 		defer cancel()
 		err := errors.Join(run(ctx, r, args), r.table.Flush())
-		if errors.Is(err, api.Unauthenticated) && r.credential == nil && strings.HasPrefix(r.nodes[0], "https:") {
-			err = fmt.Errorf("%w\na node with TLS wants --credential or TIDEMARK_CREDENTIAL", err)
+		if errors.Is(err, api.Unauthenticated) && strings.HasPrefix(r.nodes[0], "https:") {
+			err = r.adviseOnCredentials(err)
 		}
 		// After Ctrl-C too, so that a request which was cut short leaves no hold.
 		settle, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
@@ -78,13 +81,17 @@ func (r *remote) namesCluster(cmd *cobra.Command) {
 	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
 	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more (default $TIDEMARK_NODE)")
 	flags.StringVar(&r.credentialFile, "credential", "", "the `file` that says who you are (default $TIDEMARK_CREDENTIAL)")
+	flags.StringVar(&r.authorityFile, "authority", "", "with TIDEMARK_API_KEY, the `file` by which to trust the nodes (default $TIDEMARK_AUTHORITY)")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "node")
 }
 
 // machineName is the name under which this machine registers.
 func (r *remote) machineName() (string, error) {
-	if r.credential != nil && r.credential.Role == certs.Host {
-		return r.credential.Name, nil
+	if r.who != nil && r.who.Role == certs.Host {
+		return r.who.Name, nil
+	}
+	if r.who != nil && r.who.Role == certs.User && r.who.IsKey {
+		return r.who.ID, nil
 	}
 	return os.Hostname()
 }
@@ -109,13 +116,53 @@ func (r *remote) connect() (err error) {
 		}
 		r.nodes = file.URLs()
 	}
-	if path := cmp.Or(r.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")); path != "" {
-		if r.credential, err = certs.Load(path); err != nil {
-			return err
-		}
+	config := client.Config{
+		Credential: cmp.Or(r.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")),
+		Authority:  cmp.Or(r.authorityFile, os.Getenv("TIDEMARK_AUTHORITY")),
 	}
-	r.http = route.DefaultHTTP(r.credential.ClientTLS())
+	if r.credentialFile == "" { // the flag counts before the environment
+		config.APIKey = strings.TrimSpace(os.Getenv(apiKeyVariable))
+	}
+	r.who, err = identityIn(config)
+	if err != nil {
+		return err
+	}
+	r.http, err = config.HTTP()
+	if err != nil {
+		return err
+	}
 	r.Client, err = client.New(client.Config{Nodes: r.nodes, NodeHTTP: r.http})
+	return err
+}
+
+// apiKeyVariable is the only way to give a key, because other users can see a command line.
+const apiKeyVariable = "TIDEMARK_API_KEY"
+
+func identityIn(config client.Config) (*certs.Identity, error) {
+	if config.APIKey != "" {
+		key, err := apikey.ParseKey(config.APIKey)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", apiKeyVariable, err)
+		}
+		return key.Identity(), nil
+	}
+	if config.Credential == "" {
+		return nil, nil
+	}
+	credential, err := certs.Load(config.Credential)
+	if err != nil {
+		return nil, err
+	}
+	return credential.Identity, nil
+}
+
+func (r *remote) adviseOnCredentials(err error) error {
+	switch {
+	case r.who == nil:
+		return fmt.Errorf("%w\na node with TLS wants --credential or TIDEMARK_CREDENTIAL, or else %s", err, apiKeyVariable)
+	case r.who.IsKey && strings.Contains(err.Error(), "not trusted"):
+		return fmt.Errorf("%w\nwith an API key, name the cluster's %s with --authority or TIDEMARK_AUTHORITY", err, certs.PublicFile)
+	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 )
 
 func init() {
+	var cited []string
 	cmd := &cobra.Command{
 		Use:   "seal LAYER",
 		Short: "Verify uploaded layers, so that they can be pinned",
@@ -18,12 +19,13 @@ this by itself.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
-		resp, err := r.Raw().Seal(ctx, &api.SealRequest{Layer: args[0]})
+		resp, err := r.Raw().Seal(ctx, &api.SealRequest{Layer: args[0], CitedHolds: cited})
 		if err != nil {
 			return err
 		}
 		r.row("sealed " + args[0])
 		return r.object(resp, map[string]any{"layer": args[0]})
 	})
+	citesHolds(cmd, &cited)
 	root.AddCommand(cmd)
 }

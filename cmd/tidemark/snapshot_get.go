@@ -22,6 +22,9 @@ func init() {
 			return err
 		}
 		r.row(fmt.Sprintf("snapshot %s in %s, from %s %s", s.Id, s.Namespace, timeOf(s.CreatedUnixMs), labelList(s.Labels)))
+		if s.PublishedBy != nil {
+			r.row("published by " + describeActor(s.PublishedBy))
+		}
 		r.layers(chain...)
 		return r.object(&api.GetSnapshotResponse{Snapshot: s, Chain: chain}, nil)
 	})

@@ -31,8 +31,8 @@ their namespaces, and anybody else sees "default".
 	query := selectsSnapshots(cmd)
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
 		namespaces := []string{query.Namespace}
-		if !cmd.Flags().Changed("namespace") && r.credential != nil && r.credential.Role == certs.User {
-			namespaces = r.credential.Namespaces
+		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
+			namespaces = r.who.Namespaces
 		}
 		names, err := r.namesOf(ctx, "")
 		if err != nil {

@@ -56,12 +56,13 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 }
 
 func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, o files.SquashOptions) (*api.Snapshot, error) {
-	old, _, err := r.Snapshot(ctx, hold.Snapshot())
+	host = host.Citing(hold.ID())
+	old, _, err := host.Snapshot(ctx, hold.Snapshot())
 	if err != nil {
 		return nil, err
 	}
 	if _, err := ids.ParseLayer(o.Onto); err != nil && o.Onto != "" {
-		ancestor, _, err := r.Snapshot(ctx, o.Onto)
+		ancestor, _, err := host.Snapshot(ctx, o.Onto)
 		if err != nil {
 			return nil, err
 		}

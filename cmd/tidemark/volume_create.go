@@ -21,12 +21,13 @@ can be made in its directory later. A file called "memory" is treated as by open
 		Args: cobra.MinimumNArgs(1),
 	}
 	memory := namesMemory(cmd)
+	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler, where hosts need one")
 	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
 		files, err := parseSizes(args[1:])
 		if err != nil {
 			return fmt.Errorf("%w: %w", errUsage, err)
 		}
-		resp, err := a.CreateVolume(ctx, &api.CreateVolumeRequest{Name: args[0], Files: files, Memory: memory()})
+		resp, err := a.CreateVolume(ctx, &api.CreateVolumeRequest{Name: args[0], Files: files, Memory: memory(), Grant: *grant})
 		if err != nil {
 			return err
 		}

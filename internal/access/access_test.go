@@ -20,6 +20,7 @@ import (
 // outside is shard 0 and the bucket.
 type outside struct {
 	Catalog
+	Bucket
 	hosts, revoked []string
 	err            error
 }
@@ -34,7 +35,7 @@ func (o *outside) Revoked(context.Context) ([]string, error)    { return o.revok
 
 // start returns a guard whose chores have each had one turn.
 func start(t *testing.T, o *outside, dir string) *Guard {
-	g := New(o, o, dir, slog.Default())
+	g := New(Options{Catalog: o, Bucket: o, Dir: dir, Grants: true, Log: slog.Default()})
 	_, _ = g.revoked.refresh(t.Context())
 	_, _ = g.hosts.follow(t.Context())
 	return g

@@ -3,6 +3,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -15,8 +16,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/apikey"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/fair"
+	"github.com/tidemark/tidemark/internal/grants"
+	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/limit"
 	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/trunk"
@@ -28,25 +33,49 @@ const FromHeader = "Tidemark-From"
 // Catalog is what the rules need to ask.
 type Catalog interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
-	GetSnapshot(context.Context, *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error)
+	grants.Catalog
 }
 
 // A Guard stands before all that a node serves.
 type Guard struct {
-	api.UnimplementedAccessServiceHandler
-
 	// Proofs checks the proofs of holds. Set it before the first call.
 	Proofs *proof.Signer
+	// Grants is for the node's shards too.
+	Grants *grants.Checker
 
 	catalog Catalog
+	bucket  Bucket
+	ring    *keyring.Ring
 	hosts   *hosts
 	revoked *revocations
+	callers *fair.Queue
+	denials *denials
 	log     *slog.Logger
 }
 
-// New returns a guard that keeps its copy of the revocations in dir.
-func New(catalog Catalog, bucket Bucket, dir string, log *slog.Logger) *Guard {
-	return &Guard{catalog: catalog, hosts: newHosts(catalog), revoked: openRevocations(bucket, dir), log: log}
+// Options are what a Guard needs.
+type Options struct {
+	Catalog Catalog
+	Bucket  Bucket
+	Ring    *keyring.Ring
+	// Dir is for the node's copy of the revocations, and its record of denials.
+	Dir string
+	// Grants says that hosts need them.
+	Grants bool
+	Log    *slog.Logger
+}
+
+// New returns a guard. Call Start and Run next.
+func New(o Options) *Guard {
+	g := &Guard{
+		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
+		hosts:   newHosts(o.Catalog),
+		revoked: openRevocations(o.Bucket, o.Dir),
+		callers: fair.NewQueue(placesPerCaller, maxWaiting),
+		denials: newDenials(o.Dir, o.Log),
+	}
+	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
+	return g
 }
 
 // Start asks the bucket once, so that a node's first calls are not refused for
@@ -66,7 +95,9 @@ func (g *Guard) Run(ctx context.Context) {
 	chore.Run(ctx, g.log, []chore.Chore{
 		{Name: "list revoked credentials", Step: g.revoked.refresh},
 		{Name: "learn of new holders", Step: g.hosts.follow},
+		{Name: "record denied calls", Step: g.denials.flush},
 	})
+	_, _ = g.denials.flush(ctx) // the node is stopping, and can do nothing about a failure
 }
 
 var (
@@ -84,7 +115,7 @@ func rolesFor(req *http.Request) []certs.Role {
 		return nodes
 	case get && (path == "/healthz" || path == "/readyz"):
 		return nil
-	case get && (path == "/metrics" || path == trunk.Path), under(repositoryCalls):
+	case get && (path == "/metrics" || path == trunk.Path), isPublicCall(path):
 		return everyone
 	case path == "/cluster/status", under("/cluster/force/"):
 		return admins
@@ -95,8 +126,8 @@ func rolesFor(req *http.Request) []certs.Role {
 }
 
 type (
-	identityKey struct{}
-	connKey     struct{}
+	visitKey struct{}
+	connKey  struct{}
 )
 
 // ConnContext is for the http.Server whose handler Protect wraps.
@@ -112,10 +143,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 	// A browser shows its certificate whichever page makes the request.
 	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		var who *certs.Identity
-		if req.TLS != nil && len(req.TLS.VerifiedChains) > 0 {
-			who = certs.IdentityOf(req.TLS.VerifiedChains[0][0])
-		}
+		who, invalid := g.identify(req)
 		if who == nil || who.Role != certs.Node {
 			req.Header.Del(FromHeader)
 		} else if req.Header.Get("Upgrade") != "" { // Raft's messages are not checked one by one
@@ -126,12 +154,29 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		} else {
 			w.Header().Set("Connection", "close")
 		}
-		if err := g.allowRequest(who, req); err != nil {
+		v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
+		v, err := g.admit(req.Context(), v, shareOf(who), plainCallCost, expectedSize(req))
+		if err == nil {
+			err = g.allowRequest(who, req)
+		}
+		if err != nil {
+			err = cmp.Or(invalid, err)
+			v.end(err)
 			_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
 			return
 		}
-		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), identityKey{}, who)))
+		// Only Intercept ends the visit. So a page, or a request that cannot be decoded, takes a whole turn.
+		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), visitKey{}, v)))
 	})
+}
+
+// expectedSize assumes much of a request that does not say how large it is, or is zipped.
+func expectedSize(req *http.Request) int {
+	const unknown = 16 << 10
+	if req.Header.Get("Content-Encoding") != "" || req.Header.Get("Grpc-Encoding") == "gzip" {
+		return max(unknown, int(min(req.ContentLength, 1<<20)))
+	}
+	return int(min(max(req.ContentLength, 0), 1<<20))
 }
 
 var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}
@@ -148,34 +193,70 @@ func (g *Guard) allowRequest(who *certs.Identity, req *http.Request) error {
 	if !slices.Contains(roles, who.Role) {
 		return denied(who, "may not use %.100s", req.URL.Path)
 	}
-	if strings.HasPrefix(req.URL.Path, repositoryCalls) {
+	if isPublicCall(req.URL.Path) {
 		return g.allow(who, req.URL.Path)
 	}
 	return nil
 }
 
-func identity(ctx context.Context) *certs.Identity {
-	who, _ := ctx.Value(identityKey{}).(*certs.Identity)
-	return who
+func visitIn(ctx context.Context) visit {
+	v, _ := ctx.Value(visitKey{}).(visit)
+	return v
+}
+
+func identity(ctx context.Context) *certs.Identity { return visitIn(ctx).who }
+
+// run makes a call if who may.
+func (g *Guard) run(ctx context.Context, who *certs.Identity, procedure string, request any, call func() (any, error)) error {
+	if err := g.check(ctx, who, procedure, request); err != nil {
+		return err
+	}
+	reply, err := call()
+	return g.checkReply(ctx, who, request, reply, err)
 }
 
 // Intercept checks a plain call that has come through Protect.
 func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := g.check(ctx, identity(ctx), req.Spec().Procedure, req.Any()); err != nil {
+		v := visitIn(ctx)
+		var reply connect.AnyResponse
+		err := g.run(ctx, v.who, req.Spec().Procedure, req.Any(), func() (_ any, err error) {
+			reply, err = next(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			return reply.Any(), nil
+		})
+		v.end(err)
+		if err != nil {
 			return nil, err
 		}
-		return next(ctx, req)
+		return reply, nil
 	}
 }
 
-// Trunks checks each call on the trunks that come through Protect.
+// Trunks checks each call on the trunks that come through Protect. While a call waits
+// for its turn, the node reads no more from its trunk.
 func (g *Guard) Trunks(h *trunk.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		who := identity(req.Context())
-		allow := func(procedure string) error { return g.allow(who, procedure) }
-		check := func(ctx context.Context, procedure string, request any) error {
-			return g.check(ctx, who, procedure, request)
+		upgrade := visitIn(req.Context())
+		who := upgrade.who
+		share := shareOf(who)
+		allow := func(procedure string, size int) (done func(error), err error) {
+			v := upgrade
+			v.call = procedure
+			v, err = g.admit(req.Context(), v, share, trunkCallCost, size)
+			if err == nil && procedure != "" {
+				err = g.allow(who, procedure)
+			}
+			// A node only retries, and may have a newer certificate for its next connection.
+			if err != nil && who.Role == certs.Node {
+				req.Context().Value(connKey{}).(net.Conn).Close()
+			}
+			return v.end, err
+		}
+		check := func(ctx context.Context, procedure string, request any, call func() (any, error)) error {
+			return g.run(ctx, who, procedure, request, call)
 		}
 		h.Checking(allow, check).ServeHTTP(w, req)
 	})
@@ -184,7 +265,7 @@ func (g *Guard) Trunks(h *trunk.Handler) http.Handler {
 // authenticate runs for every call, because a connection can outlive its credential.
 func (g *Guard) authenticate(who *certs.Identity) error {
 	if who == nil {
-		return api.Errorf(api.Unauthenticated, "this node wants a credential; `tidemark certs issue` makes one")
+		return api.Errorf(api.Unauthenticated, "this node wants a certificate or an API key; `tidemark certs issue` and `tidemark api-key create` make them")
 	}
 	refusal := api.Unauthenticated
 	if who.Role == certs.Node {
@@ -203,8 +284,8 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 
 // Revoke implements api.AccessServiceHandler.
 func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	if !certs.IsID(req.Credential) {
-		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s lists them", certs.IssuedFile)
+	if !certs.IsID(req.Credential) && !apikey.IsID(req.Credential) {
+		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s and `tidemark api-key list` have them", certs.IssuedFile)
 	}
 	by := identity(ctx)
 	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {

@@ -22,11 +22,15 @@ const (
 	refreshTimeout = 5 * time.Second
 )
 
-// Bucket is where revocations are kept. They are not in the catalog, so that
+// Bucket is where revocations and the records of API keys are kept. They are not in the catalog, so that
 // restoring an old catalog cannot undo one.
 type Bucket interface {
 	Revoke(ctx context.Context, credential, by string) error
 	Revoked(ctx context.Context) ([]string, error)
+
+	RecordAPIKey(ctx context.Context, id string, record []byte) error
+	APIKeys(ctx context.Context) ([]string, error)
+	ReadAPIKey(ctx context.Context, id string) ([]byte, error)
 }
 
 // revocations is a node's copy of the bucket's list. It only grows. It is kept
@@ -67,6 +71,9 @@ func (r *revocations) has(id string) (revoked, known bool) {
 	known = r.known.Load() // first, because it is set last
 	return (*r.set.Load())[id], known
 }
+
+// contains is has for a call that is already past authenticate, which waits for the list.
+func (r *revocations) contains(id string) bool { return (*r.set.Load())[id] }
 
 // closeWith closes a stream if its credential is revoked later.
 func (r *revocations) closeWith(id string, stream io.Closer) (stop func()) {

@@ -1,23 +1,27 @@
 package access
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
 	repositoryCalls = "/" + api.RepositoryServiceName + "/"
+	tenantCalls     = "/" + api.TenantServiceName + "/"
 	adminCalls      = "/" + api.AdminServiceName + "/"
 	accessCalls     = "/" + api.AccessServiceName + "/"
 	peerCalls       = "/" + api.PeerServiceName + "/"
 )
+
+// isPublicCall reports whether a path is in a service that is not only for nodes.
+func isPublicCall(path string) bool {
+	return strings.HasPrefix(path, repositoryCalls) || strings.HasPrefix(path, tenantCalls) ||
+		strings.HasPrefix(path, adminCalls) || strings.HasPrefix(path, accessCalls)
+}
 
 func denied(who *certs.Identity, format string, args ...any) error {
 	return api.Errorf(api.PermissionDenied, "the %s %q %s", who.Role, who.Name, fmt.Sprintf(format, args...))
@@ -35,9 +39,10 @@ func ruleFor[Request any](check func(*Guard, context.Context, *certs.Identity, R
 
 func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
 
-// hostRules let a host act as itself. It runs the VMs of all users, so it may
-// read and publish in every namespace, but it can neither list nor delete.
-var hostRules = map[string]rule{
+// holderRules are for hosts, and for users who have an API key. They let the caller act
+// as itself. What it may pin, add to and publish is for the shard to ask package grants,
+// because a retry must get its first answer whatever has happened to its grant since.
+var holderRules = map[string]rule{
 	api.RepositoryServicePinProcedure:          ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
@@ -46,33 +51,48 @@ var hostRules = map[string]rule{
 	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceGetHoldProcedure:      ruleFor((*Guard).getsOwnHold),
 	api.RepositoryServiceReleaseProcedure:      ruleFor((*Guard).ofOwnHold),
-	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).asOwnHost),
-	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).asOwnHost),
-	api.RepositoryServiceSealProcedure:         always,
-	api.RepositoryServiceGetLayerProcedure:     always,
-	api.RepositoryServiceGetSnapshotProcedure:  always,
-	api.RepositoryServiceGetNameProcedure:      always,
-	api.RepositoryServiceGetTopologyProcedure:  always,
+	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).registersItself),
+	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).listsOwnHolders),
+	api.RepositoryServiceSealProcedure:         ruleFor((*Guard).sealsHeldLayer),
+	api.RepositoryServiceGetLayerProcedure:     ruleFor((*Guard).getsHeldLayer),
+}
+
+// hostRules are the rest of a host's. It can neither list nor delete.
+var hostRules = map[string]rule{
+	api.RepositoryServiceGetSnapshotProcedure: ruleFor((*Guard).getsHeldSnapshot),
+	api.RepositoryServiceGetNameProcedure:     ruleFor((*Guard).getsHeldName),
+	api.RepositoryServiceGetTopologyProcedure: always,
+	api.AccessServiceGetCallerProcedure:       always,
 }
 
 // userRules keep a user to their namespaces.
 var userRules = map[string]rule{
-	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).inOwnNamespace),
-	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).ofOwnSnapshot),
-	api.RepositoryServiceDeleteSnapshotProcedure: ruleFor((*Guard).ofOwnSnapshot),
-	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsOwnName),
-	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsOwnNames),
-	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsOwnName),
+	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).readsNamespace),
+	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).readsSnapshot),
+	api.RepositoryServiceDeleteSnapshotProcedure: ruleFor((*Guard).changesSnapshot),
+	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsName),
+	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsNames),
+	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsName),
 	api.RepositoryServiceGetTopologyProcedure:    always,
+	api.AccessServiceGetCallerProcedure:          always,
+	api.TenantServiceListNamespacesProcedure:     ruleFor((*Guard).listsNamespaces),
+	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),
+	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
+	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
+	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).changesSnapshot),
 }
 
-// ruleOf returns nil if the role may never make the call.
-func ruleOf(role certs.Role, procedure string) rule {
-	switch role {
+// ruleOf returns nil if the caller may never make the call.
+func ruleOf(who *certs.Identity, procedure string) rule {
+	holds := who.Role == certs.Host || who.Role == certs.User && who.IsKey
+	if rule := holderRules[procedure]; rule != nil && holds {
+		return rule
+	}
+	switch who.Role {
 	case certs.Node:
 		return always
 	case certs.Admin:
-		if strings.HasPrefix(procedure, repositoryCalls) || strings.HasPrefix(procedure, adminCalls) || strings.HasPrefix(procedure, accessCalls) {
+		if isPublicCall(procedure) {
 			return always
 		}
 	case certs.Host:
@@ -89,7 +109,7 @@ func (g *Guard) allow(who *certs.Identity, procedure string) error {
 	if err := g.authenticate(who); err != nil {
 		return err
 	}
-	if ruleOf(who.Role, procedure) == nil {
+	if ruleOf(who, procedure) == nil {
 		return denied(who, "may not call %.100s", procedure)
 	}
 	return nil
@@ -101,97 +121,32 @@ func (g *Guard) check(ctx context.Context, who *certs.Identity, procedure string
 	if err := g.allow(who, procedure); err != nil {
 		return err
 	}
-	return ruleOf(who.Role, procedure)(g, ctx, who, request)
-}
-
-func (g *Guard) asOwnHolder(ctx context.Context, who *certs.Identity, req interface{ GetHolder() string }) error {
-	holder, err := ids.ParseHolder(req.GetHolder())
-	if err != nil {
-		return api.Errorf(api.InvalidArgument, "holder: %v", err)
+	if who.Role != certs.Node { // a node relays the caller that it has found
+		setCaller(request, who)
 	}
-	return g.ownHolder(ctx, who, holder.Number)
+	return ruleOf(who, procedure)(g, ctx, who, request)
 }
 
-func (g *Guard) ofOwnHold(ctx context.Context, who *certs.Identity, req interface{ GetHold() string }) error {
-	hold, err := ids.ParseHold(req.GetHold())
-	if err != nil {
-		return api.Errorf(api.InvalidArgument, "hold: %v", err)
+// setCaller tells the shard who is calling, in place of whatever the request claims.
+// A test checks that it covers every request that has the field.
+func setCaller(request any, who *certs.Identity) {
+	switch req := request.(type) {
+	case *api.PinRequest:
+		req.Caller = callerOf(who)
+	case *api.AddLayersRequest:
+		req.Caller = callerOf(who)
+	case *api.PublishRequest:
+		req.Caller = callerOf(who)
+	case *api.DeleteSnapshotRequest:
+		req.Caller = callerOf(who)
+	case *api.FenceHostRequest:
+		req.Caller = callerOf(who)
 	}
-	return g.ownHolder(ctx, who, hold.Holder)
 }
 
-func (*Guard) asOwnHost(_ context.Context, who *certs.Identity, req interface{ GetHost() string }) error {
-	return ownHost(who, req.GetHost())
-}
-
-// ownHost lets the host "a" be "a/cli" too, and so on.
-func ownHost(who *certs.Identity, host string) error {
-	if machine, _, _ := strings.Cut(host, "/"); machine != who.Name {
-		return denied(who, "may act only as %[1]s, or as %[1]s/SOMETHING", who.Name)
+func callerOf(who *certs.Identity) *api.Caller {
+	return &api.Caller{
+		Credential: who.ID, Name: who.Name, Role: string(who.Role),
+		Read: who.ReadOnly, Write: who.Namespaces, SignsGrants: who.SignsGrants,
 	}
-	return nil
-}
-
-// ownHolder leaves the holder's signature for the shard to check.
-func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint32) error {
-	host, err := g.hosts.of(ctx, number)
-	if err != nil {
-		return api.Errorf(api.Unavailable, "asking shard 0 whose holder this is: %v", err)
-	}
-	return ownHost(who, host)
-}
-
-func (*Guard) inOwnNamespace(_ context.Context, who *certs.Identity, req *api.ListSnapshotsRequest) error {
-	return ownNamespace(who, cmp.Or(req.Namespace, "default"))
-}
-
-func (g *Guard) ofOwnSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
-	return g.ownSnapshot(ctx, who, req.GetSnapshot())
-}
-
-func (*Guard) getsOwnName(_ context.Context, who *certs.Identity, req *api.GetNameRequest) error {
-	return ownName(who, req.Name)
-}
-
-func (g *Guard) listsOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest) error {
-	if req.Snapshot != "" {
-		return g.ownSnapshot(ctx, who, req.Snapshot)
-	}
-	return ownName(who, req.Prefix)
-}
-
-func (g *Guard) setsOwnName(ctx context.Context, who *certs.Identity, req *api.SetNameRequest) error {
-	if err := ownName(who, req.Name); err != nil || req.Snapshot == "" {
-		return err
-	}
-	return g.ownSnapshot(ctx, who, req.Snapshot) // a name would keep its owner from deleting it
-}
-
-func ownNamespace(who *certs.Identity, namespace string) error {
-	if !slices.Contains(who.Namespaces, namespace) {
-		return denied(who, "may use only the namespaces %q", who.Namespaces)
-	}
-	return nil
-}
-
-// ownName gives the names like "team/app:1" to the namespace "team".
-func ownName(who *certs.Identity, name string) error {
-	if !slices.ContainsFunc(who.Namespaces, func(namespace string) bool { return strings.HasPrefix(name, namespace+"/") }) {
-		return denied(who, "may use only names that start with one of %q and a slash", who.Namespaces)
-	}
-	return nil
-}
-
-// ownSnapshot can look before the call, because a namespace never changes and
-// a deleted snapshot never returns. An unknown ID is refused, because it could
-// be given to somebody's snapshot between the look and the call.
-func (g *Guard) ownSnapshot(ctx context.Context, who *certs.Identity, id string) error {
-	found, err := g.catalog.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id})
-	switch {
-	case api.ReasonOf(err) == api.SnapshotDeleted:
-		return nil
-	case err != nil:
-		return err
-	}
-	return ownNamespace(who, found.Snapshot.Namespace)
 }

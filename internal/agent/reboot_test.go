@@ -43,7 +43,7 @@ func (w *world) isFenced(id string) bool {
 
 // The cluster wants credentials, so this also shows that a host's is enough for an agent.
 func TestARebootedHostFencesItsEarlierLife(t *testing.T) {
-	w := startWorld(t, 1, true)
+	w := startWorld(t, 1, withCertificates)
 	content := files{"disk": noise(mib)}
 	snapshot := w.push(content)
 	credential := filepath.Join(t.TempDir(), "host.pem")

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -24,11 +25,22 @@ const defaultMemory = "memory"
 const releaseGrace = 2 * time.Second
 
 func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
-	if req.Snapshot == "" {
+	if req.Snapshot == "" && req.Grant == "" && req.ForkOf == "" {
 		return nil, api.Errorf(api.InvalidArgument, "give the snapshot to open")
 	}
+	if req.Grant != "" && req.ForkOf != "" {
+		return nil, api.Errorf(api.InvalidArgument, "give a grant or a volume to fork, not both")
+	}
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
-		return a.manager.Open(ctx, req.Name, req.Snapshot, o)
+		o.Grant = req.Grant
+		if req.ForkOf == "" {
+			return a.manager.Open(ctx, req.Name, req.Snapshot, o)
+		}
+		o.ForkOf = a.manager.Volume(req.ForkOf)
+		if o.ForkOf == nil {
+			return nil, api.Errorf(api.NotFound, "no volume %q is open", req.ForkOf)
+		}
+		return a.manager.Open(ctx, req.Name, cmp.Or(req.Snapshot, o.ForkOf.Status().Snapshot), o)
 	})
 	if err != nil {
 		return nil, err
@@ -47,6 +59,7 @@ func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) 
 		}
 	}
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
+		o.Grant = req.Grant
 		return a.manager.Create(ctx, req.Name, req.Files, o)
 	})
 	if err != nil {
@@ -55,8 +68,20 @@ func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) 
 	return &api.CreateVolumeResponse{Volume: a.describe(v)}, nil
 }
 
-func (a *agent) ExtendVolume(context.Context, *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
-	return nil, api.Errorf(api.InvalidArgument, "this agent does not take grants yet")
+func (a *agent) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
+	err := a.awaitReady(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := a.manager.Volume(req.Name)
+	if v == nil {
+		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	}
+	err = v.Extend(ctx, req.Grant)
+	if err != nil {
+		return nil, err
+	}
+	return &api.ExtendVolumeResponse{Volume: a.describe(v)}, nil
 }
 
 // lockName keeps other opens and closes of a name waiting.
@@ -186,6 +211,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		DirtyBytes:   status.DirtyBytes,
 		StoredBytes:  status.StoredBytes,
 		VisibleBytes: status.VisibleBytes,
+		Terms:        status.Terms,
 	}
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {

@@ -53,9 +53,19 @@ type world struct {
 	downloaded atomic.Int64
 }
 
-func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, false) }
+func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, open) }
 
-func startWorld(t *testing.T, nodes int, secure bool) *world {
+// A security says what a cluster wants of a host.
+type security int
+
+const (
+	open security = iota
+	withCertificates
+	withGrants
+)
+
+func startWorld(t *testing.T, nodes int, wants security) *world {
+	secure := wants != open
 	agenttest.NeedFUSE(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 4*patience+*duration)
@@ -78,6 +88,7 @@ func startWorld(t *testing.T, nodes int, secure bool) *world {
 	}
 	w.cluster = localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Secure: secure, Front: front, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
+		c.Access.Grants = wants == withGrants
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Hosts.SuspectAfter = 2 * time.Second
 		c.Testing.RecordEvery = time.Second // a restored catalog waits for three of these

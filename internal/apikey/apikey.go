@@ -19,6 +19,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/certs"
 )
 
 const (
@@ -69,6 +72,18 @@ func (c *Claims) MayRead(namespace string) bool {
 
 // MayWrite reports whether the key may write to a namespace.
 func (c *Claims) MayWrite(namespace string) bool { return c.Admin || c.Write.Has(namespace) }
+
+// Identity returns who the key's bearer is.
+func (c *Claims) Identity() *certs.Identity {
+	who := &certs.Identity{
+		ID: c.ID, Role: certs.User, Name: c.Name, Expires: time.UnixMilli(c.ExpiresMs),
+		IsKey: true, Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants,
+	}
+	if c.Admin {
+		who.Role = certs.Admin
+	}
+	return who
+}
 
 // Check returns an error if a key with these claims should not be made.
 func (c *Claims) Check() error {

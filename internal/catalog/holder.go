@@ -57,8 +57,27 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 	}
 	tx.State.lastHolder++
 	id := tx.HolderID(tx.State.lastHolder)
+	if home, found := tx.homeOfMachine(host); found {
+		id = ids.SignHolder([]byte(tx.State.Secret), home, id.Number)
+	}
 	tx.putHolder(Holder{ID: id, Host: host, BootID: bootID})
 	return id, nil
+}
+
+// homeOfMachine returns the home of an earlier holder of the same machine. They all share one,
+// because a token is decided once on each shard. With many, a host could start as many chains with one grant.
+func (tx *Tx) homeOfMachine(host string) (home ids.Shard, found bool) {
+	machine, _, _ := strings.Cut(host, "/")
+	if machine == "" {
+		return 0, false
+	}
+	for _, name := range []string{machine, machine + "/"} {
+		holders, _ := tx.Holders([]byte(tx.State.Secret), name, ids.Holder{}, 1) // only a page token can be refused
+		if len(holders) > 0 {
+			return holders[0].ID.Home, true
+		}
+	}
+	return 0, false
 }
 
 func (tx *Tx) putHolder(h Holder) {

@@ -67,6 +67,8 @@ func (o Order) check() error {
 		return fmt.Errorf("role: use %s, %s, %s or %s", Host, User, Admin, Node)
 	case o.Name == "" || strings.ContainsAny(o.Name, "/ \t\n"):
 		return errors.New("name: give one with no slash and no space")
+	case o.Role == Host && strings.HasPrefix(o.Name, "key-"):
+		return errors.New("name: those that begin with key- are for the holders of API keys")
 	case (o.Role == User) != (len(o.Namespaces) > 0) || slices.Contains(o.Namespaces, ""):
 		return errors.New("namespace: give one or more for a user, and none for another role")
 	case strings.Contains(strings.Join(o.Namespaces, ""), "/"):

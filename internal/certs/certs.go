@@ -8,7 +8,10 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,13 +26,18 @@ const (
 	Node  Role = "node"
 )
 
-// An Identity is what a certificate says of its bearer.
+// An Identity is what a certificate or an API key says of its bearer.
 type Identity struct {
-	ID         string // the role and the serial number
+	ID         string // of a certificate: the role and the serial number
 	Role       Role
 	Name       string
-	Namespaces []string // of a user
+	Namespaces []string // those that a user may read and write
 	Expires    time.Time
+
+	// The rest is only for API keys.
+	IsKey       bool
+	ReadOnly    []string // more namespaces
+	SignsGrants bool
 }
 
 const serialSize = 10
@@ -52,35 +60,34 @@ func IdentityOf(c *x509.Certificate) *Identity {
 	return who
 }
 
-// A Credential proves an identity, and knows which authority to trust.
+// A Credential proves an identity, and knows which authority to trust. When its file is
+// replaced by a renewed one, new connections use that.
 type Credential struct {
+	// Identity is as it was loaded. A renewal has the same role and name; see Current.
 	*Identity
 	// Vet may refuse a node that the bearer calls. Set it before the first call.
 	Vet func(*Identity) error
 
-	own       tls.Certificate
+	path      string
 	authority *x509.CertPool
+	current   atomic.Pointer[version]
+
+	reloading sync.Mutex
+	read      os.FileInfo // of the file when Reload last took it up
 }
 
 // Load reads a credential, and checks that it is in date.
 func Load(path string) (*Credential, error) {
-	pair, err := loadPair(path)
+	first, err := readVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	absolute, err := filepath.Abs(path)
 	if err != nil {
 		return nil, fmt.Errorf("credential: %w", err)
 	}
-	if len(pair.Certificate) != 2 {
-		return nil, fmt.Errorf("credential: %s is not one; make it with `tidemark certs issue`", path)
-	}
-	authority, err := x509.ParseCertificate(pair.Certificate[1])
-	if err != nil {
-		return nil, fmt.Errorf("credential: %s: %w", path, err)
-	}
-	pair.Certificate = pair.Certificate[:1]
-	c := &Credential{Identity: IdentityOf(pair.Leaf), own: pair, authority: x509.NewCertPool()}
-	c.authority.AddCert(authority)
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-		return nil, fmt.Errorf("credential: %s: %w; make another with `tidemark certs issue`", path, err)
-	}
+	c := &Credential{Identity: IdentityOf(first.pair.Leaf), path: absolute, authority: first.roots()}
+	c.current.Store(first)
 	return c, nil
 }
 
@@ -98,7 +105,7 @@ func loadPair(path string) (tls.Certificate, error) {
 
 // Serves returns an error unless this is the credential of a node at that host name or address.
 func (c *Credential) Serves(host string) error {
-	if c.Role != Node || c.own.Leaf.VerifyHostname(host) != nil {
+	if c.Role != Node || c.current.Load().pair.Leaf.VerifyHostname(host) != nil {
 		return fmt.Errorf("credential: it is for the %s %q; make this node's with `tidemark certs issue node %s`", c.Role, c.Name, host)
 	}
 	return nil
@@ -111,7 +118,8 @@ func (c *Credential) ClientTLS() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.own}, RootCAs: c.authority,
+		MinVersion: tls.VersionTLS13, RootCAs: c.authority,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if c.Vet == nil {
 				return nil
@@ -125,7 +133,8 @@ func (c *Credential) ClientTLS() *tls.Config {
 // the node's health, and be told why all else is refused.
 func (c *Credential) ServerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.own},
-		ClientCAs: c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientCAs:      c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
 	}
 }

@@ -64,6 +64,7 @@ type Node struct {
 	Stores    []Store   `toml:"store"`
 	Collector Collector `toml:"collector"`
 	Hosts     Hosts     `toml:"hosts"`
+	Access    Access    `toml:"access"`
 	Testing   Testing   `toml:"testing,omitempty"`
 }
 
@@ -158,6 +159,7 @@ func Default() Node {
 		CacheMiB:     1024,
 		BallastMiB:   64,
 		Hosts:        defaultHosts(),
+		Access:       Access{Grants: true},
 		Engine:       EngineRaft,
 		Postgres:     Postgres{Readers: 24},
 		Collector: Collector{

@@ -8,6 +8,12 @@ import (
 	"strings"
 )
 
+// Access has the settings of a node that has a credential. Give all nodes the same.
+type Access struct {
+	// Grants makes hosts need grants. Only a fleet with one tenant should turn it off.
+	Grants bool `toml:"grants"`
+}
+
 // Host returns the host name or address in the node's URL.
 func (n Node) Host() string {
 	self, err := url.Parse(n.URL)

@@ -133,6 +133,13 @@ func (l *Ledger) Entries() map[string][]byte {
 	return maps.Clone(l.entries)
 }
 
+// Has reports whether there is an entry for a key.
+func (l *Ledger) Has(key string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.entries[key] != nil
+}
+
 // Set changes an entry, or removes it if value is nil. The change outlives the
 // process at once, and a power cut after Sync, which also reports its errors.
 func (l *Ledger) Set(key string, value []byte) {

@@ -81,6 +81,10 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
 	}
+	if n.guard != nil {
+		local.Grants = n.guard.Grants
+		local.Namespaces = shard.NewNamespaceQueue()
+	}
 	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	epoch := ctx

@@ -83,7 +83,9 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Store = n.layers
 	n.router.Proofs = proofs
 	if n.credential != nil {
-		n.guard = access.New(n.router.Catalog(), n.layers, c.Dir, log)
+		n.guard = access.New(access.Options{
+			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
+		})
 		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/health"
 )
 
 func (n *node) loadCredential() (err error) {
@@ -16,9 +18,6 @@ func (n *node) loadCredential() (err error) {
 	}
 	if n.credential, err = certs.Load(n.config.Credential); err != nil {
 		return err
-	}
-	if time.Until(n.credential.Expires) < certs.RenewWithin {
-		n.log.Warn("this node's credential will soon expire; issue another and restart the node", "expires", n.credential.Expires)
 	}
 	return n.credential.Serves(n.config.Host())
 }
@@ -30,10 +29,55 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 		s.Handler = access.ProtectOpen(s.Handler, append(n.config.Aliases, n.config.Host()))
 		return s.Serve
 	}
-	s.Handler = n.guard.Protect(s.Handler)
+	s.Handler = n.hangUpAfterRenewal(n.guard.Protect(s.Handler))
+	connContext := s.ConnContext
+	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(connContext(ctx, c), acceptedKey{}, time.Now())
+	}
 	s.TLSConfig = n.credential.ServerTLS()
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)
+		go n.watchCredential(ctx)
 		return s.ServeTLS(listener, "", "")
+	}
+}
+
+// acceptedKey is for the time at which a connection was accepted.
+type acceptedKey struct{}
+
+// hangUpAfterRenewal ends the connections on which the node showed an earlier certificate, each
+// after its next reply. The other nodes would stop believing them once that expires or is revoked.
+func (n *node) hangUpAfterRenewal(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.Context().Value(acceptedKey{}).(time.Time).Before(n.credential.Renewed()) {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, req)
+	})
+}
+
+// watchCredential takes up a renewed certificate, and reports one that needs renewing.
+func (n *node) watchCredential(ctx context.Context) {
+	const kind = "credential"
+	const advice = "issue another with `tidemark certs issue node`, and move it over the node's file; it needs no restart"
+	inUse := n.credential.ID
+	for {
+		err := n.credential.Reload()
+		current := n.credential.Current()
+		if current.ID != inUse {
+			inUse = current.ID
+			n.log.Info("took up a renewed credential", "credential", current.ID, "expires", current.Expires)
+		}
+		switch {
+		case err != nil:
+			n.health.Set(kind, health.Problem{Kind: kind, What: "the node goes on with its earlier " + err.Error(), Advice: advice})
+		case time.Until(current.Expires) < certs.RenewWithin:
+			n.health.Set(kind, health.Problem{Kind: kind, What: "the node's credential expires on " + current.Expires.Format(time.DateOnly), Advice: advice})
+		default:
+			n.health.Clear(kind)
+		}
+		if !clock.Sleep(ctx, time.Second) {
+			return
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 	var chain []*api.Layer
 	switch r := reply.(type) {
 	case *api.PinResponse:
-		chain, reply = r.Chain, &api.PinResponse{Hold: r.Hold, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain}
+		chain, reply = r.Chain, &api.PinResponse{Hold: r.Hold, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey}
 	case *api.GetSnapshotResponse:
 		chain, reply = r.Chain, &api.GetSnapshotResponse{Snapshot: r.Snapshot}
 	}

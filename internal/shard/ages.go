@@ -63,11 +63,11 @@ func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 // original looks up the snapshot that a publish claims to copy. What it finds
 // is left to the decision, because a retry must get its first answer even if
 // the original has since been deleted, or its shard is down (I8).
-func (s *Shard) original(ctx context.Context, req *api.PublishRequest, namespace string) (*catalog.Original, error) {
-	if req.CopyOf == "" {
+func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels map[string]string) (*catalog.Original, error) {
+	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := s.askForAge(ctx, req.CopyOf)
+	found, err := s.askForAge(ctx, copyOf)
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &catalog.Original{Refusal: catalog.UnknownSnapshot}, nil
@@ -75,7 +75,7 @@ func (s *Shard) original(ctx context.Context, req *api.PublishRequest, namespace
 		return &catalog.Original{}, nil
 	case found.Deleted:
 		return &catalog.Original{Refusal: catalog.SnapshotDeleted}, nil
-	case found.Namespace != namespace || !maps.Equal(found.Labels, req.Labels):
+	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
 	return &catalog.Original{Created: found.CreatedUnixMs}, nil

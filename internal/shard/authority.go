@@ -1,15 +1,122 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/fair"
+	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
+
+// A request is authorised outside the order, before it is decided. The result goes into the
+// decision, which looks the token up first. So a retry gets its first answer with no grant,
+// and a denial becomes the token's outcome like any other refusal (I8).
+
+// applyPermit puts the result of authorisation into a request for the catalog.
+func applyPermit(req *catalog.Request, permit grants.Permit, err error) {
+	req.Terms = toStore(permit.Terms)
+	req.Denied = err
+	if refusal, final := finalDenials[api.ReasonOf(err)]; final {
+		req.Denied = errors.Join(refusal, err) // the caller is told err, and a retry is told the refusal
+	}
+}
+
+// finalDenials are recorded under their token. Any other error leaves it undecided.
+var finalDenials = map[api.Reason]catalog.Refusal{
+	api.NotGranted:  catalog.NotGranted,
+	api.GrantLapsed: catalog.GrantLapsed,
+	api.NotFound:    catalog.UnknownSnapshot,
+}
+
+// forwardPermit sends the result of authorisation along with a forwarded request.
+func forwardPermit(forward *api.AddForwardedRequest, permit grants.Permit, err error) {
+	forward.Terms = permit.Terms
+	forward.Namespace = permit.Namespace
+	if err == nil {
+		return
+	}
+	forward.Refusal = string(api.ReasonOf(err))
+	forward.RefusalMessage = err.Error()
+	if stated, ok := errors.AsType[*connect.Error](err); ok {
+		forward.RefusalMessage = strings.TrimPrefix(stated.Message(), forward.Refusal+": ")
+	}
+}
+
+// forwardedPermit undoes forwardPermit. It checks the terms again, by this node's clock and revocations.
+func (s *Shard) forwardedPermit(forward *api.AddForwardedRequest) (grants.Permit, error) {
+	permit := grants.Permit{Terms: forward.Terms, Namespace: forward.Namespace}
+	if forward.Refusal != "" {
+		return permit, api.Errorf(api.Reason(forward.Refusal), "%s", forward.RefusalMessage)
+	}
+	return permit, s.Grants.CheckWriting(permit.Terms)
+}
+
+// NewNamespaceQueue returns the queue for Shard.Namespaces. One namespace has enough places for 25,000
+// requests a second if a commit takes 10 ms. Those that wait must fit well within the server's limit for a shard.
+func NewNamespaceQueue() *fair.Queue { return fair.NewQueue(256, 1024) }
+
+// decideInTurn is decide for a request that counts against a tenant's share of the arbiter.
+func decideInTurn[T any](ctx context.Context, s *Shard, tenant string, f func(*catalog.Tx) (T, error)) (T, error) {
+	turn, err := s.Namespaces.Enter(ctx, tenant, 1)
+	if err != nil {
+		var none T
+		return none, err
+	}
+	defer turn.End()
+	return decide(ctx, s, f)
+}
+
+// tenantOf says whose share a request counts against. That is never a namespace that it
+// merely reads or claims, or one tenant could use up another's. It is empty if no tenant is known.
+func tenantOf(caller *api.Caller, permit grants.Permit, denied error) string {
+	switch {
+	case denied != nil:
+		return caller.GetCredential()
+	case permit.Terms != nil:
+		return cmp.Or(permit.Terms.Namespace, permit.Terms.Key)
+	case caller.GetRole() == "user":
+		return cmp.Or(permit.Namespace, caller.Credential)
+	}
+	return ""
+}
+
+// lookUps is the catalog as package grants sees it. This shard's own rows are read with no
+// commit, since the commit of the decision that follows proves that they were current (I2).
+type lookUps struct{ *Shard }
+
+func (l lookUps) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
+	if id, err := ids.ParseHold(req.Hold); err == nil && id.Shard == l.ID {
+		return readCited(l.Arbiter.Committed(), req)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	return l.Peers.LookUpHold(ctx, req)
+}
+
+func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	id, err := ids.ParseSnapshot(req.Id)
+	if err != nil || id.Shard != l.ID {
+		return l.askForAge(ctx, req.Id)
+	}
+	view := l.Arbiter.Committed()
+	snapshot, err := view.Snapshot(id)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	if err == catalog.UnknownSnapshot {
+		return nil, Explain(err)
+	}
+	return &api.Snapshot{Head: snapshot.Head.String(), Namespace: snapshot.Namespace}, nil
+}
 
 // LookUpHold tells another shard, or a node's guard, about a hold that a request cites.
 func (s *Shard) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
@@ -56,4 +163,8 @@ func stored[T any, M interface {
 // actorOf is for the audit record. On a cluster with no credentials there is no caller.
 func actorOf(caller *api.Caller) string {
 	return toStore(&api.Actor{Credential: caller.GetCredential(), Name: caller.GetName()})
+}
+
+func publisherOf(req *api.PublishRequest, terms *api.Terms) string {
+	return toStore(&api.Actor{Credential: req.Caller.GetCredential(), Name: req.Caller.GetName(), Holder: req.Holder, GrantedBy: terms.GetKey()})
 }

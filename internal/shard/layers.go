@@ -28,7 +28,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		add.FewSiblings = !s.Arbiter.Committed().HasManyChildren(add.Parent)
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
 	}
-	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
+	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
+	applyPermit(&add.Request, permit, denied)
+	added, err := decideInTurn(ctx, s, tenantOf(req.Caller, permit, denied), func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +40,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		if view.Err() != nil {
 			return nil, view.Err()
 		}
-		return s.Peers.AddForwarded(ctx, &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published})
+		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
+		forwardPermit(forward, permit, denied)
+		return s.Peers.AddForwarded(ctx, forward)
 	}
 	return s.addedReply(ctx, req, added)
 }
@@ -61,7 +65,12 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 
 func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
-	if req.Presign && !added.Hold.Released {
+	// Once its grant has lapsed, a retry is answered with no URLs, and a renewal of them is refused.
+	lapsed := s.Grants.CheckWriting(reply.Hold.Terms)
+	if lapsed != nil && req.Hold != "" {
+		return nil, lapsed
+	}
+	if req.Presign && !added.Hold.Released && lapsed == nil {
 		for i, l := range added.Layers {
 			if l.State == catalog.Open && err == nil {
 				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
@@ -78,7 +87,7 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 	if f.err != nil {
 		return nil, f.err
 	}
-	return sealing(ctx, s, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
+	return sealing(ctx, s, id, "", func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
 		return &api.SealResponse{}, tx.Seal(id, verdicts)
 	})
 }
@@ -86,11 +95,11 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 // sealing asks the store about the open part of a chain, and then decides.
 // It decides even if the store has failed, because a retry must get its first
 // answer whatever has happened to the layer or the store since (I8).
-func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
+func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, tenant string, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
 	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	verdicts, storeErr := s.Store.Verify(storeCtx, s.Arbiter.Committed().Unsealed(head))
-	result, err := decide(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	result, err := decideInTurn(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
 	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
 		err = fmt.Errorf("%w: %v", err, storeErr)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -32,15 +33,38 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		return nil, err
 	}
 	publish.Key = key
-	original, err := s.original(ctx, req, publish.Namespace)
-	if err != nil {
+	permit, denied := s.Grants.Publish(ctx, lookUps{s}, req)
+	applyPermit(&publish.Request, permit, denied)
+	publisher := publisherOf(req, permit.Terms)
+	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (catalog.Snapshot, error) {
+		tx.Actor = publisher
+		return tx.Publish(publish, verdicts)
+	}
+	tenant := tenantOf(req.Caller, permit, denied)
+	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
+		return publishReply(decideInTurn(ctx, s, tenant, func(tx *catalog.Tx) (catalog.Snapshot, error) { return decision(tx, nil) }))
+	}
+	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
-	publish.CopyOf = original
-	publish.After = s.timeToFollow(ctx, req.Follows)
-	snapshot, err := sealing(ctx, s, publish.Head, func(tx *catalog.Tx, verdicts catalog.Verdicts) (catalog.Snapshot, error) {
-		return tx.Publish(publish, verdicts)
-	})
+	return publishReply(sealing(ctx, s, publish.Head, tenant, decision))
+}
+
+// completePublish fills in what the permit decides, and what other shards know. None of
+// that is in the request's fingerprint, so a retry does not depend on it.
+func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, copyOf string, permit grants.Permit) (err error) {
+	f := newForm("publish")
+	publish.Namespace = f.namespace(permit.Namespace)
+	publish.Labels = f.labels(permit.Labels)
+	if f.err != nil {
+		return f.err
+	}
+	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
+	publish.After = s.timeToFollow(ctx, permit.Follows)
+	return err
+}
+
+func publishReply(snapshot catalog.Snapshot, err error) (*api.PublishResponse, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -39,11 +39,15 @@ type Handler struct {
 	idle chan job
 }
 
-// An Allow may refuse a call before its request is read.
-type Allow func(procedure string) error
+// An Allow may delay or refuse a call before its request, which has so many bytes, is
+// read. Either way, done is given the call's outcome. For a frame that is no
+// call the procedure is empty, and done is not called.
+type Allow func(procedure string, size int) (done func(error), err error)
 
-// A Check may refuse a call, once its request is decoded.
-type Check func(ctx context.Context, procedure string, request any) error
+// A Check makes a call, once its request is decoded, unless it refuses the request or the reply.
+type Check func(ctx context.Context, procedure string, request any, call func() (reply any, err error)) error
+
+func allowAll(string, int) (done func(error), err error) { return func(error) {}, nil }
 
 // Checking returns a handler like h, whose calls must pass allow and check.
 func (h *Handler) Checking(allow Allow, check Check) *Handler {
@@ -58,7 +62,7 @@ type method struct {
 
 // NewHandler returns a handler to mount at Path.
 func NewHandler(s Services, wrap Wrapper) *Handler {
-	return &Handler{wrap: wrap, idle: make(chan job), methods: [methods]method{
+	return &Handler{wrap: wrap, allow: allowAll, idle: make(chan job), methods: [methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
@@ -83,12 +87,15 @@ func serve[Req any, Reply proto.Message](procedure string, call func(context.Con
 		if err := proto.Unmarshal(request, any(req).(proto.Message)); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "request: %v", err)
 		}
-		if check != nil {
-			if err := check(ctx, procedure, req); err != nil {
-				return nil, err
-			}
+		if check == nil {
+			return call(ctx, req)
 		}
-		return call(ctx, req)
+		var reply Reply
+		err := check(ctx, procedure, req, func() (_ any, err error) {
+			reply, err = call(ctx, req)
+			return reply, err
+		})
+		return reply, err
 	}}
 }
 
@@ -102,6 +109,9 @@ const workerLife = 5 * time.Second
 // stallTimeout is how long a client may take to send the rest of a frame, or to
 // read one write's worth of replies. A trunk that is merely idle stays open.
 const stallTimeout = 20 * time.Second
+
+// maxPaidFrames is more than a client abandons at once when a shard fails over.
+const maxPaidFrames = 4096
 
 // A timedConn fails a write that stalls.
 type timedConn struct{ net.Conn }
@@ -136,6 +146,8 @@ type session struct {
 	*Handler
 	*line
 	header http.Header
+	// paidFrames belongs to the goroutine that reads.
+	paidFrames int
 
 	calls   sync.Mutex
 	running map[uint32]context.CancelFunc
@@ -145,7 +157,8 @@ type job struct {
 	frame
 	session  *session
 	ctx      context.Context
-	reserved int // in the caller's account
+	reserved int         // in the caller's account
+	ended    func(error) // from Allow
 }
 
 func (h *Handler) newSession(l *line, header http.Header) *session {
@@ -191,8 +204,18 @@ func (s *session) receive() error {
 	if err != nil {
 		return err
 	}
+	s.paceControlFrame(size)
 	_, err = s.reader.Discard(size)
 	return err
+}
+
+// paceControlFrame slows a flood of pings or abandons. Each call pays for one such frame.
+func (s *session) paceControlFrame(size int) {
+	if s.paidFrames > 0 && size == 0 {
+		s.paidFrames--
+		return
+	}
+	_, _ = s.allow("", size) // there is nothing to refuse
 }
 
 func (s *session) abandon(call uint32) {
@@ -205,8 +228,15 @@ func (s *session) abandon(call uint32) {
 
 // receiveCall skips the request of a call that is refused, so that it costs no memory.
 func (s *session) receiveCall(f frame, size int) error {
-	reserved, refusal := s.admit(s.methods[f.kind].procedure, size)
+	procedure := s.methods[f.kind].procedure
+	reserved := limit.CallCost(procedure) + size
+	ended, refusal := s.allow(procedure, size)
+	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
+	if refusal == nil {
+		refusal = s.account.ReserveFor(procedure, reserved)
+	}
 	if refusal != nil {
+		ended(refusal)
 		if s.reply(f.call, "", nil, refusal) {
 			go s.flush(true)
 		}
@@ -216,22 +246,12 @@ func (s *session) receiveCall(f frame, size int) error {
 	var err error
 	f.payload, err = s.readPayload(size)
 	if err == nil {
-		err = s.dispatch(job{frame: f, session: s, reserved: reserved})
+		err = s.dispatch(job{frame: f, session: s, reserved: reserved, ended: ended})
 	}
 	if err != nil {
 		s.account.Release(reserved)
 	}
 	return err
-}
-
-func (s *session) admit(procedure string, size int) (reserved int, err error) {
-	if s.allow != nil {
-		if err := s.allow(procedure); err != nil {
-			return 0, err
-		}
-	}
-	cost := limit.CallCost(procedure) + size
-	return cost, s.account.ReserveFor(procedure, cost)
 }
 
 func (s *session) dispatch(j job) error {
@@ -293,6 +313,7 @@ func (s *session) finish(j job) {
 // answer writes the reply itself, unless another goroutine is already writing.
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
+	j.ended(err)
 	if s.reply(j.call, leader, reply, err) {
 		s.flush(s.busy())
 	}

@@ -39,6 +39,7 @@ const (
 func TestTrespass(t *testing.T) {
 	a := &audit{}
 	a.start(t, local.Options{Engine: *engine, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.Access.Grants = false // its table is that of a fleet with one tenant
 		c.Hosts = config.Hosts{SuspectAfter: time.Second, FenceAgent: config.FenceAgent{
 			Webhook: "http://127.0.0.1:1/fence?token=" + webhookSecret, After: time.Second, Timeout: agentTimeout, AtOnce: 1, Rest: time.Second,
 		}}

@@ -153,7 +153,7 @@ func TestForcedStartAndNewShards(t *testing.T) {
 // TestForcedStartThatLosesAHost forces shard 0, twice, from logs that lack a host's
 // registration. Hosts have credentials of their own.
 func TestForcedStartThatLosesAHost(t *testing.T) {
-	f, j := staged(t, local.Options{Secure: true})
+	f, j := staged(t, local.Options{Secure: true, Configure: func(_ int, c *config.Node) { c.Access.Grants = false }})
 	var s saved
 	f.await("a snapshot is on another shard", func() (ok bool) {
 		s, ok = j.extend(nil, 1)

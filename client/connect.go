@@ -1,0 +1,73 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/apikey"
+	"github.com/tidemark/tidemark/internal/certs"
+)
+
+// HTTP returns the HTTP client with which New would reach nodes. It presents the
+// credential or the API key, so it also serves for the services that the SDK does not wrap.
+func (cfg Config) HTTP() (*http.Client, error) {
+	if cfg.NodeHTTP != nil {
+		if cfg.Credential != "" || cfg.APIKey != "" || cfg.Authority != "" {
+			return nil, errors.New("NodeHTTP cannot be combined with Credential, APIKey or Authority")
+		}
+		return cfg.NodeHTTP, nil
+	}
+	settings, err := cfg.tls()
+	if err != nil {
+		return nil, err
+	}
+	nodes := route.DefaultHTTP(settings)
+	if cfg.APIKey == "" {
+		return nodes, nil
+	}
+	if _, err := apikey.ParseKey(cfg.APIKey); err != nil {
+		return nil, err
+	}
+	nodes.Transport = bearer{Transport: nodes.Transport.(*http.Transport), header: "Bearer " + cfg.APIKey}
+	nodes.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return nodes, nil
+}
+
+func (cfg Config) tls() (*tls.Config, error) {
+	if cfg.Credential != "" {
+		credential, err := certs.Load(cfg.Credential)
+		return credential.ClientTLS(), err
+	}
+	if cfg.Authority == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(cfg.Authority)
+	if err != nil {
+		return nil, fmt.Errorf("authority: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("authority: %s has no certificate; give the %s that `tidemark certs init` made", cfg.Authority, certs.PublicFile)
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
+}
+
+// A bearer sends an API key with each request. It never does so without TLS, and a node
+// without TLS needs no key.
+type bearer struct {
+	*http.Transport
+	header string
+}
+
+func (b bearer) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Scheme == "https" {
+		req = req.Clone(req.Context())
+		req.Header.Set("Authorization", b.header)
+	}
+	return b.Transport.RoundTrip(req)
+}

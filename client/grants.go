@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/apikey"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// ErrGrantUsed refuses a second use of a grant. A node would take that for a retry, and
+// answer with the first use's hold, which either user could then end under the other.
+var ErrGrantUsed = fmt.Errorf("%w: the grant has been used, and makes only one hold; ask the scheduler for another", api.NotGranted)
+
+// A Grant lets one host make one hold. docs/grants.md has the rules.
+type Grant struct {
+	// Host is the name in the host's certificate.
+	Host string
+	// Snapshot is the ID of the snapshot to pin. Without it, the grant starts a new chain.
+	Snapshot string
+
+	// Namespace is where the host may publish until Deadline. Without it, the host may only read.
+	Namespace string
+	Deadline  time.Time
+	// Labels go on every snapshot. HostLabels names further ones, whose values the host may choose.
+	Labels     map[string]string
+	HostLabels []string
+
+	// Token is made by Sign, unless it is given.
+	Token string
+}
+
+// ID returns the ID under which the grant can be revoked.
+func (g Grant) ID() string { return apikey.GrantID(g.Token) }
+
+// A Signer signs grants with a scheduler's API key. It needs no cluster.
+type Signer struct{ key *apikey.Key }
+
+// NewSigner reads the secret of an API key.
+func NewSigner(apiKey string) (*Signer, error) {
+	key, err := apikey.ParseKey(apiKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	return &Signer{key}, nil
+}
+
+// Sign returns a grant as the text to give to its host. The host must use it within
+// the cluster's token window.
+func (s *Signer) Sign(g Grant) (string, error) {
+	claims := apikey.Grant{
+		Host: g.Host, Token: g.Token, Snapshot: g.Snapshot,
+		Namespace: g.Namespace, Labels: g.Labels, HostLabels: g.HostLabels,
+	}
+	if claims.Token == "" {
+		claims.Token = ids.NewToken().String()
+	}
+	if !g.Deadline.IsZero() {
+		claims.DeadlineMs = g.Deadline.UnixMilli()
+	}
+	text, err := s.key.Sign(claims)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	return text, nil
+}
+
+// ParseGrant reads what a grant says. Only a node can tell whether it is genuine.
+func ParseGrant(text string) (Grant, error) {
+	claims, err := apikey.ParseGrant(text)
+	if err != nil {
+		return Grant{}, fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	g := Grant{
+		Host: claims.Host, Token: claims.Token, Snapshot: claims.Snapshot,
+		Namespace: claims.Namespace, Labels: claims.Labels, HostLabels: claims.HostLabels,
+	}
+	if claims.DeadlineMs != 0 {
+		g.Deadline = time.UnixMilli(claims.DeadlineMs)
+	}
+	return g, nil
+}
+
+// WithGrant returns the same holder, for one Pin, AddLayers or Begin under a grant.
+// An empty grant is none.
+//
+// Use a grant once. A journalled Host refuses one whose hold is still in its journal.
+func (h *Host) WithGrant(grant string) *Host {
+	granted := *h
+	granted.grant = grant
+	return &granted
+}
+
+// Citing returns the same holder, with calls that rely on some of its live holds in place
+// of a grant. Every layer that a call names must be in the chain of one of them, and a new
+// hold inherits the terms of the first. Hosts that need grants, and users, must cite holds
+// to pin a layer or to build on one. It does no harm elsewhere.
+func (h *Host) Citing(holds ...string) *Host {
+	citing := *h
+	citing.grant = ""
+	citing.cited = holds
+	return &citing
+}
+
+// Begin makes a hold with a grant that names no snapshot, for later calls to cite. A grant
+// has to be used soon, and this keeps its terms until there is something to upload. The hold
+// is on an empty layer, which is never uploaded. Release it once another hold has the terms.
+func (h *Host) Begin(ctx context.Context) (*Draft, error) {
+	return h.addLayers(ctx, &api.AddLayersRequest{}, []Source{Bytes("grant", nil)})
+}
+
+// Snapshot is Client.Snapshot for a host that cites a hold on the snapshot's chain.
+func (h *Host) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []*api.Layer, error) {
+	return h.c.snapshot(ctx, snapshot, h.cited)
+}
+
+// GrantedSnapshot returns the ID of the snapshot that the Host's grant names, or "".
+func (h *Host) GrantedSnapshot() string {
+	g, _ := ParseGrant(h.grant) // the grant's use reports an error
+	return g.Snapshot
+}
+
+func (h *Host) pinGranted(ctx context.Context, snapshot string) (*Hold, error) {
+	g, err := ParseGrant(h.grant)
+	if err != nil {
+		return nil, err
+	}
+	// A node would refuse this too, but that would use up the grant.
+	if g.Snapshot == "" || snapshot != "" && snapshot != g.Snapshot {
+		return nil, fmt.Errorf("%w: the grant is for the snapshot %q, and not for %q", api.InvalidArgument, g.Snapshot, snapshot)
+	}
+	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: g.Snapshot}})
+}
+
+// newToken returns the token for a request that makes a hold. Call done once that has been answered.
+func (h *Host) newToken() (token string, done func(), err error) {
+	if h.grant == "" {
+		return ids.NewToken().String(), func() {}, nil
+	}
+	g, err := ParseGrant(h.grant)
+	if err != nil {
+		return "", nil, err
+	}
+	_, underWay := h.c.redeeming.LoadOrStore(g.Token, true)
+	if underWay {
+		return "", nil, ErrGrantUsed
+	}
+	done = func() { h.c.redeeming.Delete(g.Token) }
+	if h.journal != nil && h.journal.ledger.Has(g.Token) {
+		done()
+		return "", nil, ErrGrantUsed
+	}
+	return g.Token, done, nil
+}
+
+// Terms returns what the hold allows a host to write, or nil if it does not come from a grant.
+func (h *held) Terms() *api.Terms { return h.hold.GetTerms() }

@@ -1,0 +1,131 @@
+package agent_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+// A scheduler signs grants for one host, in the namespace "ml".
+type scheduler struct {
+	w      *world
+	signer *client.Signer
+	host   host
+}
+
+func newScheduler(t *testing.T) scheduler {
+	w := startWorld(t, 1, withGrants)
+	output := strings.Fields(w.run("api-key", "create", "scheduler", "--write", "ml", "--read", "default", "--sign-grants"))
+	signer, err := client.NewSigner(output[len(output)-1])
+	w.check(err)
+	credential := filepath.Join(t.TempDir(), "host.pem")
+	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
+	return scheduler{w: w, signer: signer, host: w.startHost("--host", "web-17", "--credential", credential)}
+}
+
+func (s scheduler) grant(snapshot, sandbox string) string {
+	grant, err := s.signer.Sign(client.Grant{
+		Host: "web-17", Snapshot: snapshot, Namespace: "ml", Labels: map[string]string{"sandbox": sandbox}, Deadline: time.Now().Add(time.Hour),
+	})
+	s.w.check(err)
+	return grant
+}
+
+// checkpoint changes a volume's disk, and checks where the snapshot goes and what it has.
+func (s scheduler) checkpoint(name, sandbox string, content files) string {
+	s.w.Helper()
+	s.w.writeAt(s.host.Path(name, "disk"), content["disk"], noise(page), page)
+	resp, err := s.host.CheckpointVolume(s.w.ctx, &api.CheckpointVolumeRequest{Name: name})
+	s.w.check(err)
+	if resp.Snapshot.Namespace != "ml" || resp.Snapshot.Labels["sandbox"] != sandbox {
+		s.w.Fatalf("the checkpoint of sandbox %s is %v", sandbox, resp.Snapshot)
+	}
+	s.w.wantSnapshot(resp.Snapshot.Id, content)
+	return resp.Snapshot.Id
+}
+
+func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	h := s.host
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Snapshot: template})
+	w.wantError("opening with no grant", err, api.NotGranted)
+
+	open := &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")}
+	for range 2 { // the second is a repeat
+		_, err = h.OpenVolume(w.ctx, open)
+		w.check(err)
+	}
+	// Both volumes would have one hold, and closing either would end it.
+	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: open.Grant})
+	w.wantError("a second use of the grant", err, api.NotGranted)
+
+	previous := template
+	const checkpoints = 20
+	for range checkpoints {
+		w.check(w.sdk.DeleteSnapshot(w.ctx, previous)) // layers that other snapshots share are not merged
+		previous = s.checkpoint("vm", "1", content)
+	}
+	fork, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "vm"})
+	w.check(err)
+	if fork.Volume.Depth > checkpoints {
+		t.Errorf("the chain has %d layers, so no merge was allowed", fork.Volume.Depth)
+	}
+	h.close("vm")
+	s.checkpoint("fork", "1", content)
+
+	w.run("grant", "revoke", "grant-"+fork.Volume.Terms.Token, "--yes")
+	w.writeAt(h.Path("fork", "disk"), content["disk"], noise(page), 8*page)
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "fork"})
+	w.wantError("a checkpoint under a revoked grant", err, api.GrantLapsed)
+	w.wantFile(h.Path("fork", "disk"), content["disk"])
+
+	extend := &api.ExtendVolumeRequest{Name: "fork", Grant: s.grant("", "2")}
+	for range 2 {
+		_, err = h.ExtendVolume(w.ctx, extend)
+		w.check(err)
+		h.KillServer()
+	}
+	s.checkpoint("fork", "2", content)
+	s.checkpoint("fork", "2", content)
+	h.close("fork")
+	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+func TestANewVolumeKeepsItsGrantUntilItsFirstCheckpoint(t *testing.T) {
+	s := newScheduler(t)
+	_, err := s.host.CreateVolume(s.w.ctx, &api.CreateVolumeRequest{Name: "vm", Files: map[string]int64{"disk": mib}, Grant: s.grant("", "1")})
+	s.w.check(err)
+	s.host.KillServer()
+	s.checkpoint("vm", "1", files{"disk": make([]byte, mib)})
+	s.w.eventually("only the checkpoint is held", func() bool { return s.w.holds(s.host.Status().Holder) == 1 })
+}
+
+// A restore of the catalog or a forced start can lose a hold, and with it the terms.
+func TestANewGrantRescuesAVolumeWhoseHoldsAreLost(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")})
+	w.check(err)
+	s.checkpoint("vm", "1", content)
+	for hold, err := range w.sdk.Host(s.host.Status().Holder).Holds(w.ctx) {
+		w.check(err)
+		_, err = w.sdk.Raw().Release(w.ctx, &api.ReleaseRequest{Hold: hold.Id})
+		w.check(err)
+	}
+	_, err = s.host.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	if err == nil {
+		t.Fatal("a volume with no hold was checkpointed")
+	}
+	_, err = s.host.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: s.grant(template, "2")})
+	w.check(err)
+	s.checkpoint("vm", "2", content)
+}

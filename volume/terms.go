@@ -1,0 +1,197 @@
+package volume
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+// Where hosts need grants, a volume's right to write is in the terms of its holds, and each
+// new hold inherits them from the base's (docs/grants.md). A new grant makes a hold of its
+// own, the extension. The next checkpoint cites that first, and so moves the volume to its terms.
+
+// Extend gives the volume the terms of a new grant, from its next checkpoint on. The grant
+// must be for the namespace that the volume has. It can be repeated with the same grant.
+//
+// The grant need name no snapshot. If the catalog has lost the volume's holds, it
+// should name the latest of the volume's snapshots that is left, for the checkpoint to lie on.
+func (v *Volume) Extend(ctx context.Context, grant string) error {
+	if v.broken != nil {
+		return v.broken
+	}
+	g, err := client.ParseGrant(grant)
+	if err != nil {
+		return err
+	}
+	if err := v.m.tasks.begin(); err != nil {
+		return err
+	}
+	defer v.m.tasks.end()
+	ctx, cancel := within(ctx, v.ctx)
+	defer cancel()
+	if err := v.publishing.take(ctx); err != nil {
+		return err
+	}
+	defer v.publishing.give()
+	switch present := v.record.Terms; {
+	case v.closed:
+		return ErrClosed
+	case present.GetToken() == g.Token:
+		return nil
+	case g.Namespace == "":
+		return fmt.Errorf("%w: the grant names no namespace", api.InvalidArgument)
+	case present != nil && present.Namespace != g.Namespace:
+		return fmt.Errorf("%w: the grant is for the namespace %q, and the volume's is %q", api.InvalidArgument, g.Namespace, present.Namespace)
+	}
+	// A checkpoint that ended later would release the extension without having used it.
+	if err := v.finishEarlier(ctx); err != nil {
+		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
+	}
+	extension, err := v.m.holds.redeem(ctx, grant)
+	if err != nil {
+		return explain(err)
+	}
+	record := v.record
+	record.Extension = &extension.record
+	record.Terms = extension.terms()
+	if err := v.save(record); err != nil {
+		extension.Release()
+		return err
+	}
+	v.setExtension(extension)
+	return nil
+}
+
+// setExtension takes over the caller's use of a chain, which may be nil, and releases the one before.
+func (v *Volume) setExtension(extension *chain) {
+	v.mu.Lock()
+	old := v.extension
+	v.extension = extension
+	v.mu.Unlock()
+	if old != nil {
+		old.Release()
+	}
+}
+
+// citations returns the holds for a request to cite: first the one with the volume's
+// terms, then the base's, and then those of other chains. It is for the holder of Volume.publishing.
+func (v *Volume) citations(ctx context.Context, others ...*chain) ([]string, error) {
+	return holdsOf(ctx, append([]*chain{v.extension, v.base}, others...)...)
+}
+
+// retainChains returns the chains whose holds a fork cites, so that no checkpoint
+// releases those meanwhile. The caller must release them.
+func (v *Volume) retainChains() ([]*chain, error) {
+	if v.broken != nil {
+		return nil, v.broken
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ctx.Err() != nil { // letGo takes mu between ending the context and releasing the chains
+		return nil, ErrClosed
+	}
+	chains := []*chain{v.base}
+	if v.extension != nil {
+		chains = []*chain{v.extension, v.base}
+	}
+	for _, c := range chains {
+		c.Retain()
+	}
+	return chains, nil
+}
+
+// holdsOf returns the IDs of the holds that some chains have. A chain may be nil.
+func holdsOf(ctx context.Context, chains ...*chain) ([]string, error) {
+	var holds []string
+	for _, c := range chains {
+		if c == nil {
+			continue
+		}
+		if err := await(ctx, c.inherited); err != nil {
+			return nil, fmt.Errorf("%w: the volume's holds are not recovered yet: %w", api.Unavailable, errors.Join(err, c.holds.recoveryProblem()))
+		}
+		if id := c.holdID(); id != "" && !slices.Contains(holds, id) {
+			holds = append(holds, id)
+		}
+	}
+	return holds, nil
+}
+
+// holdID returns the ID of the chain's latest hold, or "". The chain must have inherited it.
+func (c *chain) holdID() string {
+	if hold := c.hold.Load(); hold != nil {
+		return hold.ID()
+	}
+	if c.draft != nil {
+		return c.draft.ID()
+	}
+	return ""
+}
+
+// terms returns those of a chain that this process has just made.
+func (c *chain) terms() *api.Terms {
+	if hold := c.hold.Load(); hold != nil {
+		return hold.Terms()
+	}
+	if c.draft != nil {
+		return c.draft.Terms()
+	}
+	return nil
+}
+
+// redeem makes the hold of a grant. Its chain is only for citing, and is never read.
+func (h *holds) redeem(ctx context.Context, grant string) (*chain, error) {
+	g, err := client.ParseGrant(grant)
+	if err != nil {
+		return nil, err
+	}
+	owner := rand.Text()
+	host, err := h.journalled(ctx, owner)
+	if err != nil {
+		return nil, err
+	}
+	var kept client.Kept
+	if g.Snapshot == "" {
+		kept.Draft, err = host.WithGrant(grant).Begin(ctx)
+	} else {
+		kept.Hold, err = host.WithGrant(grant).Pin(ctx, g.Snapshot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := h.newChain(chainRecord{Owner: owner, Layers: []*api.Layer{{Id: headOfKept(kept)}}})
+	c.inherit(kept)
+	return c, nil
+}
+
+// pin holds a snapshot's chain with the authority that o gives, and opens it. It also returns the snapshot's ID.
+func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain, string, error) {
+	var cited []string
+	if o.ForkOf != nil {
+		chains, err := o.ForkOf.retainChains()
+		if err != nil {
+			return nil, "", err
+		}
+		for _, c := range chains {
+			defer c.Release()
+		}
+		cited, err = holdsOf(ctx, chains...)
+		if err != nil {
+			return nil, "", err
+		}
+	}
+	ctx, cancel := within(ctx, h.tasks.ctx)
+	defer cancel()
+	c, err := h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
+		return host.Citing(cited...).WithGrant(o.Grant).Pin(ctx, snapshot)
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return c, c.hold.Load().Snapshot(), nil
+}
