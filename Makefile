@@ -129,7 +129,7 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 SCHEDULES := 1000000
 simulate: ## Simulate a million schedules, and a quarter as many each of link races and forced starts; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
-	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies' -schedules $$(($(SCHEDULES) / 4))
+	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits' -schedules $$(($(SCHEDULES) / 4))
 
 # Twelve shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=

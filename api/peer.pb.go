@@ -1224,7 +1224,8 @@ type SettleShardResponse struct {
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
 	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
 	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
-	Broken        bool                   `protobuf:"varint,10,opt,name=broken,proto3" json:"broken,omitempty"`                    // a link of the page of `repeat_pins_on` has a parent that is not whole
+	Confirmed     bool                   `protobuf:"varint,50,opt,name=confirmed,proto3" json:"confirmed,omitempty"`              // for `repeat_pins_on`, as in Ownership; if not, no pin was repeated
+	Broken        []*Link                `protobuf:"bytes,51,rep,name=broken,proto3" json:"broken,omitempty"`                     // the links of that page whose parents are not whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,11 +1309,18 @@ func (x *SettleShardResponse) GetStamp() uint64 {
 	return 0
 }
 
-func (x *SettleShardResponse) GetBroken() bool {
+func (x *SettleShardResponse) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *SettleShardResponse) GetBroken() []*Link {
 	if x != nil {
 		return x.Broken
 	}
-	return false
+	return nil
 }
 
 // A link's pin.
@@ -2414,7 +2422,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
 	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12)\n" +
 	"\x0erepeat_pins_on\x18\x06 \x01(\rH\x00R\frepeatPinsOn\x88\x01\x01B\x11\n" +
-	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\xfa\x01\n" +
+	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\xb1\x02\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
@@ -2422,9 +2430,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12\x16\n" +
-	"\x06broken\x18\n" +
-	" \x01(\bR\x06brokenJ\x04\b\x03\x10\x04\"d\n" +
+	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12\x1c\n" +
+	"\tconfirmed\x182 \x01(\bR\tconfirmed\x12)\n" +
+	"\x06broken\x183 \x03(\v2\x11.tidemark.v1.LinkR\x06brokenJ\x04\b\x03\x10\x04J\x04\b\n" +
+	"\x10\v\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
@@ -2598,75 +2607,76 @@ var file_peer_proto_depIdxs = []int32{
 	44, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	13, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	45, // 4: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	23, // 5: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
-	23, // 6: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
-	23, // 7: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
-	23, // 8: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	28, // 9: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
-	23, // 10: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	28, // 11: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
-	32, // 12: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	46, // 13: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	47, // 14: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	42, // 15: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	48, // 16: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	49, // 17: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	50, // 18: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 19: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	4,  // 20: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	6,  // 21: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	7,  // 22: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	11, // 23: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	13, // 24: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	15, // 25: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	17, // 26: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	19, // 27: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	8,  // 28: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	9,  // 29: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	21, // 30: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	24, // 31: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
-	26, // 32: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	29, // 33: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	30, // 34: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	33, // 35: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	35, // 36: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	37, // 37: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 38: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 39: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	38, // 40: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	38, // 41: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	40, // 42: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	41, // 43: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	51, // 44: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	5,  // 45: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	52, // 46: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	53, // 47: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	12, // 48: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	14, // 49: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	16, // 50: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	18, // 51: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	20, // 52: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	54, // 53: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	10, // 54: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	22, // 55: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	25, // 56: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
-	27, // 57: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	55, // 58: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	31, // 59: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	34, // 60: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	36, // 61: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	56, // 62: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	57, // 63: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,  // 64: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	39, // 65: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	39, // 66: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	58, // 67: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	59, // 68: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	44, // [44:69] is the sub-list for method output_type
-	19, // [19:44] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 5: tidemark.v1.SettleShardResponse.broken:type_name -> tidemark.v1.Link
+	23, // 6: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
+	23, // 7: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
+	23, // 8: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
+	23, // 9: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	28, // 10: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
+	23, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	28, // 12: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
+	32, // 13: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
+	46, // 14: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	47, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	42, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	48, // 17: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	49, // 18: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	50, // 19: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 20: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	4,  // 21: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	6,  // 22: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	7,  // 23: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	11, // 24: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	13, // 25: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	15, // 26: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	17, // 27: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	19, // 28: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	8,  // 29: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	9,  // 30: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	21, // 31: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	24, // 32: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	26, // 33: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	29, // 34: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	30, // 35: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	33, // 36: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	35, // 37: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	37, // 38: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 39: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 40: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	38, // 41: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	38, // 42: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	40, // 43: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	41, // 44: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	51, // 45: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	5,  // 46: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	52, // 47: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	53, // 48: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	12, // 49: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	14, // 50: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	16, // 51: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	18, // 52: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	20, // 53: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	54, // 54: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	10, // 55: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	22, // 56: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	25, // 57: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	27, // 58: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	55, // 59: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	31, // 60: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	34, // 61: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	36, // 62: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	56, // 63: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	57, // 64: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,  // 65: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	39, // 66: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	39, // 67: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	58, // 68: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	59, // 69: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	45, // [45:70] is the sub-list for method output_type
+	20, // [20:45] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

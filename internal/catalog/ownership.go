@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The bucket fences the catalog (I15). A copy of a shard's disks, or a set of old
@@ -69,9 +71,12 @@ type Ownership struct {
 	Searching bool
 	// Unissued is where the counter stood when that search became due. An object with
 	// this serial, or a later one of its block, can only come from a lost commit (I14).
+	// It is 0 once the bucket has been searched.
 	Unissued uint64
 	// Written is the number of the last record that every bucket has confirmed.
 	Written uint64
+	// Wait is how far the shard has got while it is Waiting.
+	Wait Wait
 
 	unchecked bool   // the records have not been read since then
 	founded   bool   // this history has had a record in every bucket
@@ -92,6 +97,7 @@ func (o *Ownership) fields(c *codec) {
 	c.text(&o.accepted)
 	number(c, &o.Unissued)
 	number(c, &o.Written)
+	o.Wait.fields(c)
 }
 
 // checked reports whether the records were this history's when they were last read.
@@ -118,9 +124,9 @@ func (tx *Tx) NoteColdStart(coldStart uint64) {
 	if o := &tx.State.Ownership; o.coldStart != coldStart {
 		o.coldStart = coldStart
 		tx.State.doubtHistory()
-		if !o.Searching && !tx.State.Recovery.Unsettled() { // a recovery does more than the search
+		if !tx.State.Recovery.Unsettled() { // a recovery does more than the search
 			o.Searching = true
-			o.Unissued = tx.State.NextSerial()
+			o.Unissued = cmp.Or(o.Unissued, tx.State.NextSerial())
 		}
 	}
 }
@@ -130,6 +136,7 @@ func (s *State) doubtHistory() {
 	o := &s.Ownership
 	o.unchecked = true
 	o.Waiting = true
+	o.Wait = Wait{Number: o.Wait.Number + 1} // these disks may be a copy of some that have waited
 	o.startedAt = o.number
 	s.serials.inherited = true
 	s.serials.claimed = false
@@ -159,11 +166,13 @@ func (tx *Tx) StopGranting() { tx.State.Ownership.stopping = true }
 
 // A Reading is what a leader has read from the buckets, and what it knows of itself.
 type Reading struct {
-	Values      []string // one for each bucket; empty where it said that there is no record
-	Epoch       string
-	Generation  int
-	Waited      bool // its own wait after a cold start is over
-	Unconfirmed bool // some shard of its cluster has yet to find its own record after that wait
+	Values     []string // one for each bucket; empty where it said that there is no record
+	Epoch      string
+	Generation int
+	// These are about the wait after a cold start, and are from before the read.
+	Wait       uint64        // its number
+	Waited     time.Duration // in this epoch and the earlier ones
+	LongEnough bool
 	// WrittenBefore is Ownership.Written as it was before the read began. A write
 	// that was confirmed later may have overtaken the read.
 	WrittenBefore uint64
@@ -210,14 +219,16 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 		return RecordWrite{}, ErrRecordMissing
 	}
 	if !absent {
+		if !o.founded {
+			o.Wait.Poll = Poll{} // it has had no pins repeated so far
+		}
 		o.founded = true
 		o.unchecked = false
 	}
+	o.noteReading(read)
 	// No other shard can join, and so none can confirm, until shard 0 has been founded.
-	awaitsOthers := read.Unconfirmed && (o.founded || tx.shard != 0)
-	// A shard that is not founded cannot search, and has granted nothing.
-	awaitsOthers = awaitsOthers || o.Searching && o.founded
-	if o.Waiting && old && (!read.Waited || awaitsOthers) {
+	awaitsOthers := !o.Wait.Poll.Done && (o.founded || tx.shard != 0)
+	if o.Waiting && old && (!o.Wait.Confirmed || awaitsOthers) {
 		return RecordWrite{}, ErrMustWait
 	}
 	o.number++
@@ -256,7 +267,7 @@ func (tx *Tx) RecordWritten(w RecordWrite) Covered {
 	o.founded = true
 	o.unchecked = false
 	o.Waiting = false
-	o.Searching = false
+	o.endSearch()
 	o.accepted = ""
 	o.Written = max(o.Written, w.Number)
 	return Covered{below: w.covers}

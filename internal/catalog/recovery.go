@@ -90,7 +90,7 @@ func (tx *Tx) EnterEra(era uint64) {
 func (tx *Tx) goBack(pause string) {
 	s := tx.State
 	s.doubtHistory()
-	s.Ownership.Searching = false // a recovery does more
+	s.Ownership.endSearch() // a recovery does more
 	tx.unsettle(unwalked, pause)
 	s.Recovery.before = s.NextSerial()
 	s.Reconcile.After = 0
@@ -127,6 +127,17 @@ func (tx *Tx) NoteGoingBack() {
 func (tx *Tx) NoteLostCommits() {
 	if !tx.State.Recovery.UnderWay() {
 		tx.unsettle(settled, forgottenPause)
+	}
+}
+
+// NoteBrokenLink takes the news that another shard has a live link to a parent here which
+// is not whole. A link is live only once its parent is sealed, so a parent that is open
+// or was never issued shows that this shard has lost commits. Anything else is the loss
+// of another shard: of the link's, which has a link back that it had released, or of one above.
+func (tx *Tx) NoteBrokenLink(parent ids.Layer) {
+	l, found := tx.row(parent.Serial)
+	if found && l.State == Open || !tx.wasIssued(parent.Serial) {
+		tx.NoteLostCommits()
 	}
 }
 

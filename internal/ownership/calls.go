@@ -35,14 +35,14 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 	default:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
-	reply.Confirmed = !state.Ownership.Foreign && (!state.Ownership.Waiting || o.confirmed.Load())
-	reply.Problem = o.problem(reply.State)
+	reply.Confirmed = state.Ownership.Confirmed()
+	reply.Problem = o.problem(reply.State, state.Ownership.Wait)
 	return reply, nil
 }
 
 // problem returns what an operator should know, or nil. One false answer of the
 // store is not worth mentioning, and neither is the wait after a cold start.
-func (o *Owner) problem(state api.OwnershipState) *api.Problem {
+func (o *Owner) problem(state api.OwnershipState, wait catalog.Wait) *api.Problem {
 	const takeOver = "run tidemark force-start, which takes the bucket over (docs/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	switch {
@@ -64,6 +64,12 @@ func (o *Owner) problem(state api.OwnershipState) *api.Problem {
 			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
 			Advice: "if this lasts, mend the store; tidemark doctor tries it",
 		}
+	case errors.Is(o.failure, catalog.ErrMustWait) && !wait.Poll.Done && wait.Time > (periodsToWait+2)*o.Period:
+		return &api.Problem{
+			Kind:   "record_waits_for_shards",
+			What:   fmt.Sprintf("it has started cold, and deletes nothing until it has heard from every shard; it is waiting for shard %d", wait.Poll.Shard),
+			Advice: "if that shard is down or has a foreign record, mend it",
+		}
 	case o.failure == nil || unwritten <= 2*o.Period:
 		return nil
 	case state == api.OwnershipState_OWNERSHIP_STATE_MISSING:
@@ -77,12 +83,6 @@ func (o *Owner) problem(state api.OwnershipState) *api.Problem {
 			Kind:   "record_unwritten",
 			What:   fmt.Sprintf("it deletes nothing, because it has not been able to write its ownership record for %v (%v)", unwritten, o.failure),
 			Advice: "mend the store; tidemark doctor tries it",
-		}
-	case unwritten > (periodsToWait+2)*o.Period:
-		return &api.Problem{
-			Kind:   "record_waits_for_shards",
-			What:   "it has started cold, and deletes nothing while another shard is down or has a foreign record",
-			Advice: "mend that shard",
 		}
 	}
 	return nil

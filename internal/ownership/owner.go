@@ -66,12 +66,10 @@ type Options struct {
 // An Owner works for one epoch of one shard.
 type Owner struct {
 	Options
-	began         time.Duration
-	asked, claims chore.Bell
-	hasBlock      bool        // it belongs to the chore that claims
-	confirmed     atomic.Bool // the records were this history's after the wait
-	rightBuckets  atomic.Bool // the records have been read in this epoch, and were not stale
-	wroteFinal    atomic.Bool // a final record of this epoch is in every bucket
+	asked, claims, polls chore.Bell
+	hasBlock             bool        // it belongs to the chore that claims
+	wroteFinal           atomic.Bool // a final record of this epoch is in every bucket
+	rightBuckets         atomic.Bool // the records have been read in this epoch, and were not stale
 
 	mu        sync.Mutex
 	covered   catalog.Covered
@@ -81,15 +79,17 @@ type Owner struct {
 	writtenAt time.Duration // when a write last succeeded, or the epoch began
 	stoppedAt time.Duration // when the epoch stopped granting, if stopped
 	stopped   bool
-	values    []string // what the buckets last said
-	failure   error    // of the last round
+	values    []string      // what the buckets last said
+	failure   error         // of the last round
+	wait      uint64        // the number of the wait that waitBegan is for
+	waitBegan time.Duration // as if all of its time had been in this epoch
 }
 
 // New returns an owner that does nothing until its chores run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, began: now, writtenAt: now, asked: chore.NewBell(), claims: chore.NewBell()}
+	return &Owner{Options: opts, writtenAt: now, asked: chore.NewBell(), claims: chore.NewBell(), polls: chore.NewBell()}
 }
 
 // Chores returns the owner's work.
@@ -97,7 +97,7 @@ func (o *Owner) Chores() []chore.Chore {
 	return []chore.Chore{
 		{Name: "write the ownership record", Step: o.keepRecord, Bell: o.asked},
 		{Name: "claim IDs", Step: o.claim, Bell: o.claims},
-		{Name: "search for lost commits", Step: (&search{Owner: o}).step},
+		{Name: "poll the shards and search for lost commits", Step: o.poll, Bell: o.polls},
 	}
 }
 
@@ -181,24 +181,25 @@ func (o *Owner) round(ctx context.Context) error {
 }
 
 func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
-	longEnough := o.Clock.Monotonic()-o.began >= periodsToWait*o.Period
-	unconfirmed := longEnough && !o.allConfirm(ctx)
 	written := o.Arbiter.Committed().State().Ownership.Written
+	wait := o.Arbiter.Committed().State().Ownership.Wait
+	waited := o.timeWaited(wait)
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
 		return catalog.Covered{}, err
 	}
 	reading := catalog.Reading{
 		Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(),
-		Waited: longEnough, Unconfirmed: unconfirmed, WrittenBefore: written,
+		WrittenBefore: written,
+		Wait:          wait.Number, Waited: waited, LongEnough: waited >= periodsToWait*o.Period,
 	}
 	o.mu.Lock()
 	o.values = reading.Values
 	o.mu.Unlock()
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.RecordWrite, error) { return tx.JudgeRecords(reading) })
 	o.noteStaleness(read, err)
-	if longEnough && (err == nil || errors.Is(err, catalog.ErrMustWait)) {
-		o.confirmed.Store(true)
+	if errors.Is(err, catalog.ErrMustWait) {
+		o.polls.Ring()
 	}
 	o.claims.Ring() // a claim waits for this verdict
 	if err != nil {
@@ -238,21 +239,17 @@ func Values(records []store.Record) []string {
 	return values
 }
 
-// allConfirm ends the wait after a cold start. One shard's record can look right to a
-// copy while another's does not, so every shard of the cluster must have found its own
-// after its own wait. A shard that does not answer may be the one that would not.
-func (o *Owner) allConfirm(ctx context.Context) bool {
-	if !o.Arbiter.Committed().State().Ownership.Waiting {
-		return true
+// timeWaited adds this epoch's time to what earlier epochs have committed. They do not
+// overlap, since each counts from after its first commit until before its last.
+func (o *Owner) timeWaited(wait catalog.Wait) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.Clock.Monotonic()
+	if wait.Number > o.wait {
+		o.wait = wait.Number
+		o.waitBegan = now - wait.Time
 	}
-	for shard, shards := uint32(0), uint32(1); shard < shards; shard++ {
-		other, err := o.Peers.GetOwnership(ctx, &api.GetOwnershipRequest{Shard: shard})
-		if err != nil || !other.Confirmed {
-			return false
-		}
-		shards = max(shards, other.Shards)
-	}
-	return true
+	return now - o.waitBegan
 }
 
 // decide goes before the collector's work, because grants may be waiting for it.

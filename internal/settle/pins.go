@@ -13,6 +13,7 @@ import (
 
 // repeatPins repeats one page of this shard's pins on a shard that has started cold, and
 // may have forgotten them (I15). It changes nothing if that shard has forgotten nothing.
+// It is also the answer to that shard's poll, so it does nothing until this one is confirmed.
 func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api.SettleShardResponse, error) {
 	// A link whose token gets no hold is given another, which must be sent too.
 	const attempts = 4
@@ -20,10 +21,17 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 	for range attempts {
 		var page catalog.MendPage
 		reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
+			if !tx.State.Ownership.Confirmed() {
+				return &api.SettleShardResponse{}, nil
+			}
 			page = tx.LiveLinksTo(on, from, s.Batch)
-			return &api.SettleShardResponse{
-				Shards: uint32(tx.State.Shards), Next: page.Next, Broken: slices.ContainsFunc(page.Links, tx.ParentMissing),
-			}, nil
+			reply := &api.SettleShardResponse{Confirmed: true, Shards: uint32(tx.State.Shards), Next: page.Next}
+			for _, pin := range page.Links {
+				if tx.ParentMissing(pin) {
+					reply.Broken = append(reply.Broken, linkMessage(pin))
+				}
+			}
+			return reply, nil
 		})
 		if err != nil {
 			return nil, err
@@ -36,17 +44,27 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 		if len(page.Links) == 0 {
 			return reply, nil
 		}
-		if !s.mending.TryLock() {
-			return nil, errBusy
-		}
-		err = s.remind(ctx, page, 0)
-		s.mending.Unlock()
-		if err != nil {
+		if err := s.remindOne(ctx, on, page); err != nil {
 			return nil, fmt.Errorf("repeating the pins of shard %d: %v", s.ID, err)
 		}
 		sent = append(sent, page.Links...)
 	}
 	return nil, errors.New("the links' new tokens get no holds; check the nodes' clocks")
+}
+
+// remindOne is remind for a page that is all for one shard. After a power cut every shard
+// asks at the same moment, and their pages share no link, so they need not take turns.
+func (s *Shard) remindOne(ctx context.Context, on ids.Shard, page catalog.MendPage) error {
+	if !s.mending.TryRLock() {
+		return errBusy
+	}
+	defer s.mending.RUnlock()
+	_, busy := s.reminding.LoadOrStore(on, true)
+	if busy {
+		return errBusy
+	}
+	defer s.reminding.Delete(on)
+	return s.remind(ctx, page, 0)
 }
 
 func hasParent(pins []catalog.LinkPin, parent ids.Layer) bool {

@@ -99,3 +99,40 @@ func TestAFalse404LeavesNoShardOutOfSettling(t *testing.T) {
 		t.Error("the parent of the other shard's child is doomed")
 	}
 }
+
+// Shard 1 is forced back to a link that it had released. Shard 0 has only restarted.
+func TestAShardThatLostNothingDoesNotSayThatItHas(t *testing.T) {
+	p := newPair(t)
+	parent := p.parent()
+	must(p.child(parent))
+	force := p.remember(1)
+	p.do(0, func(tx *catalog.Tx) {
+		for _, hold := range tx.LinkHolds(0, 10) {
+			tx.ReleaseLink(hold.ID, 0)
+		}
+	})
+	if doomed := p.collect(); doomed != 1 {
+		t.Fatalf("%d layers are doomed once the link is released", doomed)
+	}
+	p.oldDisks()()
+	force()
+	p.repeatPins()
+	if own, forced := p.state(0), p.state(1); own.Ownership.Searching || own.Paused != "" || forced.Losses.Missing != 1 {
+		t.Errorf("the unforced shard is paused with %q, and the forced one misses %d parents", own.Paused, forced.Losses.Missing)
+	}
+}
+
+func TestOldDisksThatLackASealStopDeleting(t *testing.T) {
+	p := newPair(t)
+	ctx := t.Context()
+	hold := must(p.shards[0].AddForwarded(ctx, &api.AddForwardedRequest{Request: p.request("")})).Hold
+	start := p.oldDisks()
+	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+	p.publish(must(p.child(hold.Layer)))
+	start()
+	must(p.shards[0].Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
+	p.repeatPins()
+	if doomed := p.collect(); doomed != 0 {
+		t.Errorf("%d layers are doomed", doomed)
+	}
+}

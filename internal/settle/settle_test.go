@@ -154,8 +154,15 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 
 // record has a shard write its ownership record, and returns what that covers.
 func (p *pair) record(id int) catalog.Covered {
-	p.elapsed += time.Second
-	p.run(p.settlers[id].Owner.Chores(), "record")
+	chores := p.settlers[id].Owner.Chores()
+	// A shard that must wait takes one round to begin, one to be confirmed, and one to write.
+	for range 3 {
+		p.elapsed += time.Second
+		p.run(chores, "record")
+		if !p.state(id).Ownership.Searching {
+			p.run(chores, "poll")
+		}
+	}
 	return p.settlers[id].Owner.Covered()
 }
 

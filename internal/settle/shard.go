@@ -37,7 +37,9 @@ type Shard struct {
 
 	// mending keeps pages in order. An answer that was taken after a later page's
 	// could be from before another forced start, and drop what has come back.
-	mending sync.Mutex
+	mending sync.RWMutex
+	// reminding has the shards for which a reader of mending has a page under way.
+	reminding sync.Map
 }
 
 // decide takes no step for a history that may not own the shard (I15).

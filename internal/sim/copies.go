@@ -21,6 +21,12 @@ type site struct {
 // copies is the script of a repository whose shards have several histories. Clients
 // use any of them, so the oracle is only their memory, and the referee judges.
 func (w *world) copies() {
+	w.withCopies(func() {
+		oneOf(w, (*world).twins, (*world).besideOriginal, (*world).rivals, (*world).rivals, (*world).rivals)(w)
+	})
+}
+
+func (w *world) withCopies(script func()) {
 	w.referee = newReferee(w)
 	w.misled = true
 	w.freshLoads = true
@@ -28,7 +34,7 @@ func (w *world) copies() {
 	w.mix.distrustStore(w)
 	w.mix.Joins = false
 	w.mix.Weights["register"] = 4
-	oneOf(w, (*world).twins, (*world).besideOriginal, (*world).rivals, (*world).rivals, (*world).rivals)(w)
+	script()
 	w.calm()
 	w.bucket.stuck = nil
 	w.eventually(w.unawareLoser)
@@ -76,6 +82,11 @@ func (w *world) twins() {
 // besideOriginal runs copies beside a cluster that is well, so none may ever write
 // a record. One of the original's shards may be down meanwhile, if others run.
 func (w *world) besideOriginal() {
+	w.foundWell()
+	w.copyWellCluster()
+}
+
+func (w *world) foundWell() {
 	w.punctual = true
 	w.mix.Faults = faults{}
 	w.mix.Weights["failover"] = 0
@@ -83,6 +94,9 @@ func (w *world) besideOriginal() {
 	for _, c := range w.shards {
 		c.safe = true
 	}
+}
+
+func (w *world) copyWellCluster() {
 	w.client(0, w.work)
 	w.sleep(w.upTo(w.mix.Span))
 	place := &site{partial: w.chance(0.3)}

@@ -48,6 +48,8 @@ var (
 	Restarts = Family{(*world).restarts, startedCold, twinFounded}
 	// Copies run several histories of a shard, side by side or one after another.
 	Copies = Family{(*world).copies, twinFounded, pathCount}
+	// Waits try the wait after a cold start, whose progress outlives an epoch but not another start.
+	Waits = Family{(*world).waits, 0, 0}
 )
 
 // Run runs the schedule of a seed.

@@ -37,6 +37,7 @@ func TestLinkRaces(t *testing.T)    { try(t, Linked) }
 func TestForcedStarts(t *testing.T) { try(t, Forced) }
 func TestRestarts(t *testing.T)     { try(t, Restarts) }
 func TestCopies(t *testing.T)       { try(t, Copies) }
+func TestWaits(t *testing.T)        { try(t, Waits) }
 
 func try(t *testing.T, f Family) {
 	if *onlySeed != 0 {

@@ -34,13 +34,13 @@ func TestFullDisks(t *testing.T) {
 	o := small(t)
 	o.Rate = 50
 	disks := map[string]string{}
-	for _, name := range []string{"node1", "node2", "node3", "store1"} {
-		dir := filepath.Join(o.Dir, clusterName, name)
+	o.mount = func(dir string) error {
 		if err := errors.Join(os.MkdirAll(dir, 0o700), syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1g")); err != nil {
-			t.Fatalf("mount a small disk, which needs root: %v", err)
+			return fmt.Errorf("mount a small disk, which needs root: %w", err)
 		}
 		t.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
-		disks[name] = dir
+		disks[filepath.Base(dir)] = dir
+		return nil
 	}
 	stage(t, o, func(ctx context.Context, r *run, s *workload.Session) error {
 		snapshot, _ := s.Build(nil, 1)
@@ -64,6 +64,10 @@ func TestFullDisks(t *testing.T) {
 			var hogs sync.WaitGroup
 			hogging, free := context.WithCancel(ctx)
 			for _, name := range step.full {
+				if disks[name] == "" {
+					t.Errorf("%s has no disk of its own to fill", name)
+					continue
+				}
 				hogs.Go(func() { hog(hogging, t, disks[name]) })
 			}
 			time.Sleep(8 * time.Second)

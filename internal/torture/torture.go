@@ -70,6 +70,8 @@ type Options struct {
 	LoseMajority bool
 
 	storms bool // the script is the injector's
+	// mount, if set, gives each process of a local cluster a disk, once the directory is known to be unused.
+	mount func(dir string) error
 }
 
 // Defaults returns the options of an ordinary run, without a seed or a directory.
@@ -206,6 +208,11 @@ func (r *run) configure(_ int, c *config.Node) {
 }
 
 func (r *run) front(name, address string) (string, error) {
+	if r.mount != nil {
+		if err := r.mount(filepath.Join(r.Dir, clusterName, name)); err != nil {
+			return "", err
+		}
+	}
 	if strings.HasPrefix(name, "store") {
 		// Local stores share their keys.
 		return r.network.FrontStore(name, address, func() config.Store { return r.cluster.Buckets()[0] })

@@ -1,0 +1,90 @@
+package ownership
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// poll asks each other shard, once, whether it is confirmed (catalog/wait.go). It stays
+// with a shard until that says so, because one that does not answer may be the one that would not.
+//
+// After a cold start it also searches for traces of lost commits. Old disks that lack only
+// the commits since the last record win that record, and would then delete what those
+// commits keep (I15). A lost layer shows in the bucket. A lost link shows on its own shard,
+// which repeats its pin as it answers, and so gets its hold back if the parent is still there.
+func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
+	view := o.Arbiter.Committed()
+	state := view.State()
+	own := state.Ownership
+	soon := o.Period / writesPerPeriod
+	switch {
+	case view.Err() != nil:
+		return 0, view.Err()
+	case !own.Waiting:
+		return time.Hour, nil // the next wait has an epoch of its own
+	case own.MustSearch() && state.Serving() != nil:
+		return soon, nil
+	case own.MustSearch() && own.Unissued != 0:
+		return 0, o.listBucket(ctx, own.Unissued)
+	case !own.Confirmed() || own.Wait.Poll.Done:
+		return soon, nil
+	}
+	answer, err := o.askShard(ctx, own)
+	if err != nil || !answer.Confirmed {
+		return soon, err
+	}
+	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+		for _, link := range answer.Broken {
+			tx.NoteBrokenLink(ids.Layer{Shard: o.Shard, Serial: link.ParentSerial})
+		}
+		tx.AdvancePoll(own, answer.Next, answer.Shards)
+		return struct{}{}, nil
+	})
+	return 0, err
+}
+
+func (o *Owner) askShard(ctx context.Context, own catalog.Ownership) (*api.SettleShardResponse, error) {
+	poll := own.Wait.Poll
+	switch {
+	case poll.Shard == uint32(o.Shard):
+		return &api.SettleShardResponse{Confirmed: true}, nil
+	case own.MustSearch():
+		return o.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: poll.Shard, RepeatPinsOn: new(uint32(o.Shard)), From: []byte(poll.Page)})
+	}
+	other, err := o.Peers.GetOwnership(ctx, &api.GetOwnershipRequest{Shard: poll.Shard})
+	return &api.SettleShardResponse{Confirmed: other.GetConfirmed(), Shards: other.GetShards()}, err
+}
+
+// listBucket looks only at the block that the shard was using. Objects of later blocks
+// may be those of a copy, and that must not cost the original an operator.
+func (o *Owner) listBucket(ctx context.Context, unissued uint64) error {
+	lowest, err := o.firstListed(ctx, unissued)
+	if err != nil {
+		return err
+	}
+	found := lowest != 0 && catalog.BlockOf(lowest) == catalog.BlockOf(unissued)
+	return o.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.NoteListing(unissued, found) })
+}
+
+// firstListed returns the lowest serial, from one on, that has an object in a listing, or 0.
+func (o *Owner) firstListed(ctx context.Context, from uint64) (lowest uint64, _ error) {
+	cursors := make([]store.Cursor, ids.Spreads)
+	for spread := range cursors {
+		cursors[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: from - 1}, Spread: spread}
+	}
+	for _, page := range o.Store.ListEach(ctx, cursors) {
+		if page.Err != nil {
+			return 0, page.Err
+		}
+		if len(page.Listed) > 0 && (lowest == 0 || page.Listed[0].ID.Serial < lowest) {
+			lowest = page.Listed[0].ID.Serial
+		}
+	}
+	return lowest, nil
+}
