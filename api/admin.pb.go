@@ -375,7 +375,7 @@ type GetCollectorResponse struct {
 	DeletedLayers     int64                  `protobuf:"varint,5,opt,name=deleted_layers,json=deletedLayers,proto3" json:"deleted_layers,omitempty"`               // since the shard was made
 	DeletedBytes      int64                  `protobuf:"varint,6,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	Layers            int64                  `protobuf:"varint,7,opt,name=layers,proto3" json:"layers,omitempty"` // not yet deleted
-	Bytes             int64                  `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes             int64                  `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`   // of those that were sealed
 	Snapshots         int64                  `protobuf:"varint,9,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Holds             int64                  `protobuf:"varint,10,opt,name=holds,proto3" json:"holds,omitempty"`
 	Links             int64                  `protobuf:"varint,11,opt,name=links,proto3" json:"links,omitempty"`
@@ -389,6 +389,7 @@ type GetCollectorResponse struct {
 	Problems          []*Problem             `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                         // of the shard
 	Ownership         *Ownership             `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	Losses            *Losses                `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
+	ExpiredSnapshots  int64                  `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -568,6 +569,13 @@ func (x *GetCollectorResponse) GetLosses() *Losses {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *GetCollectorResponse) GetExpiredSnapshots() int64 {
+	if x != nil {
+		return x.ExpiredSnapshots
+	}
+	return 0
 }
 
 // Whether this history of a shard owns the bucket.
@@ -1914,7 +1922,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05alarm\x182 \x01(\bR\x05alarm\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xf9\x05\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa6\x06\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -1939,7 +1947,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x120\n" +
 	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x124\n" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
-	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\"\xbe\x01\n" +
+	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
+	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\"\xbe\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +

@@ -90,6 +90,22 @@ const (
 	// PeerServiceClearSnapshotProcedure is the fully-qualified name of the PeerService's ClearSnapshot
 	// RPC.
 	PeerServiceClearSnapshotProcedure = "/tidemark.v1.PeerService/ClearSnapshot"
+	// PeerServiceReportUsageProcedure is the fully-qualified name of the PeerService's ReportUsage RPC.
+	PeerServiceReportUsageProcedure = "/tidemark.v1.PeerService/ReportUsage"
+	// PeerServiceSyncUsageProcedure is the fully-qualified name of the PeerService's SyncUsage RPC.
+	PeerServiceSyncUsageProcedure = "/tidemark.v1.PeerService/SyncUsage"
+	// PeerServiceReadRetentionProcedure is the fully-qualified name of the PeerService's ReadRetention
+	// RPC.
+	PeerServiceReadRetentionProcedure = "/tidemark.v1.PeerService/ReadRetention"
+	// PeerServiceReadClockProcedure is the fully-qualified name of the PeerService's ReadClock RPC.
+	PeerServiceReadClockProcedure = "/tidemark.v1.PeerService/ReadClock"
+	// PeerServiceCheckKeptProcedure is the fully-qualified name of the PeerService's CheckKept RPC.
+	PeerServiceCheckKeptProcedure = "/tidemark.v1.PeerService/CheckKept"
+	// PeerServiceDeleteDueProcedure is the fully-qualified name of the PeerService's DeleteDue RPC.
+	PeerServiceDeleteDueProcedure = "/tidemark.v1.PeerService/DeleteDue"
+	// PeerServiceClearSnapshotsProcedure is the fully-qualified name of the PeerService's
+	// ClearSnapshots RPC.
+	PeerServiceClearSnapshotsProcedure = "/tidemark.v1.PeerService/ClearSnapshots"
 	// PeerServiceListShardHoldsProcedure is the fully-qualified name of the PeerService's
 	// ListShardHolds RPC.
 	PeerServiceListShardHoldsProcedure = "/tidemark.v1.PeerService/ListShardHolds"
@@ -123,6 +139,13 @@ type PeerServiceClient interface {
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
+	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
+	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
+	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
+	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
+	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
+	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 }
@@ -276,6 +299,48 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		reportUsage: connect.NewClient[UsageReport, UsageReply](
+			httpClient,
+			baseURL+PeerServiceReportUsageProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReportUsage")),
+			connect.WithClientOptions(opts...),
+		),
+		syncUsage: connect.NewClient[SyncUsageRequest, SyncUsageResponse](
+			httpClient,
+			baseURL+PeerServiceSyncUsageProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("SyncUsage")),
+			connect.WithClientOptions(opts...),
+		),
+		readRetention: connect.NewClient[ReadRetentionRequest, ReadRetentionResponse](
+			httpClient,
+			baseURL+PeerServiceReadRetentionProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadRetention")),
+			connect.WithClientOptions(opts...),
+		),
+		readClock: connect.NewClient[ReadClockRequest, ReadClockResponse](
+			httpClient,
+			baseURL+PeerServiceReadClockProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadClock")),
+			connect.WithClientOptions(opts...),
+		),
+		checkKept: connect.NewClient[CheckKeptRequest, CheckKeptResponse](
+			httpClient,
+			baseURL+PeerServiceCheckKeptProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CheckKept")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteDue: connect.NewClient[DeleteDueRequest, DeleteDueResponse](
+			httpClient,
+			baseURL+PeerServiceDeleteDueProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DeleteDue")),
+			connect.WithClientOptions(opts...),
+		),
+		clearSnapshots: connect.NewClient[ClearSnapshotsRequest, ClearSnapshotsResponse](
+			httpClient,
+			baseURL+PeerServiceClearSnapshotsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ClearSnapshots")),
+			connect.WithClientOptions(opts...),
+		),
 		listShardHolds: connect.NewClient[ListShardHoldsRequest, ListHoldsResponse](
 			httpClient,
 			baseURL+PeerServiceListShardHoldsProcedure,
@@ -316,6 +381,13 @@ type peerServiceClient struct {
 	lookUpHold         *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	stampSnapshot      *connect.Client[Ticket, TicketResponse]
 	clearSnapshot      *connect.Client[Ticket, TicketResponse]
+	reportUsage        *connect.Client[UsageReport, UsageReply]
+	syncUsage          *connect.Client[SyncUsageRequest, SyncUsageResponse]
+	readRetention      *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
+	readClock          *connect.Client[ReadClockRequest, ReadClockResponse]
+	checkKept          *connect.Client[CheckKeptRequest, CheckKeptResponse]
+	deleteDue          *connect.Client[DeleteDueRequest, DeleteDueResponse]
+	clearSnapshots     *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
 	listShardSnapshots *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
 }
@@ -527,6 +599,69 @@ func (c *peerServiceClient) ClearSnapshot(ctx context.Context, req *Ticket) (*Ti
 	return nil, err
 }
 
+// ReportUsage calls tidemark.v1.PeerService.ReportUsage.
+func (c *peerServiceClient) ReportUsage(ctx context.Context, req *UsageReport) (*UsageReply, error) {
+	response, err := c.reportUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SyncUsage calls tidemark.v1.PeerService.SyncUsage.
+func (c *peerServiceClient) SyncUsage(ctx context.Context, req *SyncUsageRequest) (*SyncUsageResponse, error) {
+	response, err := c.syncUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadRetention calls tidemark.v1.PeerService.ReadRetention.
+func (c *peerServiceClient) ReadRetention(ctx context.Context, req *ReadRetentionRequest) (*ReadRetentionResponse, error) {
+	response, err := c.readRetention.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadClock calls tidemark.v1.PeerService.ReadClock.
+func (c *peerServiceClient) ReadClock(ctx context.Context, req *ReadClockRequest) (*ReadClockResponse, error) {
+	response, err := c.readClock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckKept calls tidemark.v1.PeerService.CheckKept.
+func (c *peerServiceClient) CheckKept(ctx context.Context, req *CheckKeptRequest) (*CheckKeptResponse, error) {
+	response, err := c.checkKept.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteDue calls tidemark.v1.PeerService.DeleteDue.
+func (c *peerServiceClient) DeleteDue(ctx context.Context, req *DeleteDueRequest) (*DeleteDueResponse, error) {
+	response, err := c.deleteDue.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ClearSnapshots calls tidemark.v1.PeerService.ClearSnapshots.
+func (c *peerServiceClient) ClearSnapshots(ctx context.Context, req *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error) {
+	response, err := c.clearSnapshots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListShardHolds calls tidemark.v1.PeerService.ListShardHolds.
 func (c *peerServiceClient) ListShardHolds(ctx context.Context, req *ListShardHoldsRequest) (*ListHoldsResponse, error) {
 	response, err := c.listShardHolds.CallUnary(ctx, connect.NewRequest(req))
@@ -570,6 +705,13 @@ type PeerServiceHandler interface {
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
 	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
+	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
+	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
+	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
+	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
+	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
+	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 }
@@ -719,6 +861,48 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceReportUsageHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReportUsageProcedure,
+		svc.ReportUsage,
+		connect.WithSchema(peerServiceMethods.ByName("ReportUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceSyncUsageHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceSyncUsageProcedure,
+		svc.SyncUsage,
+		connect.WithSchema(peerServiceMethods.ByName("SyncUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadRetentionHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadRetentionProcedure,
+		svc.ReadRetention,
+		connect.WithSchema(peerServiceMethods.ByName("ReadRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadClockHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadClockProcedure,
+		svc.ReadClock,
+		connect.WithSchema(peerServiceMethods.ByName("ReadClock")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceCheckKeptHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCheckKeptProcedure,
+		svc.CheckKept,
+		connect.WithSchema(peerServiceMethods.ByName("CheckKept")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceDeleteDueHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDeleteDueProcedure,
+		svc.DeleteDue,
+		connect.WithSchema(peerServiceMethods.ByName("DeleteDue")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceClearSnapshotsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceClearSnapshotsProcedure,
+		svc.ClearSnapshots,
+		connect.WithSchema(peerServiceMethods.ByName("ClearSnapshots")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceListShardHoldsHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceListShardHoldsProcedure,
 		svc.ListShardHolds,
@@ -779,6 +963,20 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
 			peerServiceClearSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceReportUsageProcedure:
+			peerServiceReportUsageHandler.ServeHTTP(w, r)
+		case PeerServiceSyncUsageProcedure:
+			peerServiceSyncUsageHandler.ServeHTTP(w, r)
+		case PeerServiceReadRetentionProcedure:
+			peerServiceReadRetentionHandler.ServeHTTP(w, r)
+		case PeerServiceReadClockProcedure:
+			peerServiceReadClockHandler.ServeHTTP(w, r)
+		case PeerServiceCheckKeptProcedure:
+			peerServiceCheckKeptHandler.ServeHTTP(w, r)
+		case PeerServiceDeleteDueProcedure:
+			peerServiceDeleteDueHandler.ServeHTTP(w, r)
+		case PeerServiceClearSnapshotsProcedure:
+			peerServiceClearSnapshotsHandler.ServeHTTP(w, r)
 		case PeerServiceListShardHoldsProcedure:
 			peerServiceListShardHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceListShardSnapshotsProcedure:
@@ -882,6 +1080,34 @@ func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (
 
 func (UnimplementedPeerServiceHandler) ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ClearSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReportUsage(context.Context, *UsageReport) (*UsageReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportUsage is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SyncUsage is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadRetention is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadClock is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CheckKept is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DeleteDue is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ClearSnapshots is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error) {

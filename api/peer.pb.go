@@ -2240,6 +2240,1081 @@ func (*TicketResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
+// A shard tells shard 0 what some accounts use, and asks for room. See internal/catalog/tenants,
+// which defines the accounts and the order of the amounts.
+type UsageReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ColdStart     uint64                 `protobuf:"varint,2,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"` // the shard's last
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                        // it rises with each report
+	Accounts      []*AccountReport       `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	SharesAfter   *string                `protobuf:"bytes,5,opt,name=shares_after,json=sharesAfter,proto3,oneof" json:"shares_after,omitempty"`  // asks for a page of the accounts that shard 0 has from this shard
+	PoliciesAfter uint64                 `protobuf:"varint,6,opt,name=policies_after,json=policiesAfter,proto3" json:"policies_after,omitempty"` // the last `changed` that the shard has copied
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReport) Reset() {
+	*x = UsageReport{}
+	mi := &file_peer_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReport) ProtoMessage() {}
+
+func (x *UsageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
+func (*UsageReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *UsageReport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *UsageReport) GetColdStart() uint64 {
+	if x != nil {
+		return x.ColdStart
+	}
+	return 0
+}
+
+func (x *UsageReport) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *UsageReport) GetAccounts() []*AccountReport {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *UsageReport) GetSharesAfter() string {
+	if x != nil && x.SharesAfter != nil {
+		return *x.SharesAfter
+	}
+	return ""
+}
+
+func (x *UsageReport) GetPoliciesAfter() uint64 {
+	if x != nil {
+		return x.PoliciesAfter
+	}
+	return 0
+}
+
+type AccountReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Used          []int64                `protobuf:"varint,2,rep,packed,name=used,proto3" json:"used,omitempty"`
+	Wants         []*UsageWant           `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountReport) Reset() {
+	*x = AccountReport{}
+	mi := &file_peer_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountReport) ProtoMessage() {}
+
+func (x *AccountReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
+func (*AccountReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AccountReport) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AccountReport) GetUsed() []int64 {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *AccountReport) GetWants() []*UsageWant {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
+type UsageWant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amounts       []int64                `protobuf:"varint,1,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageWant) Reset() {
+	*x = UsageWant{}
+	mi := &file_peer_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageWant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageWant) ProtoMessage() {}
+
+func (x *UsageWant) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
+func (*UsageWant) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *UsageWant) GetAmounts() []int64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+type UsageReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If either differs from the last reply's, the shard must report everything again.
+	ColdStart     uint64           `protobuf:"varint,1,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"`
+	Since         uint64           `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Accounts      []*AccountReply  `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"` // one for each that was reported
+	Shares        []string         `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	Policies      []*AccountPolicy `protobuf:"bytes,5,rep,name=policies,proto3" json:"policies,omitempty"`
+	MorePolicies  bool             `protobuf:"varint,6,opt,name=more_policies,json=morePolicies,proto3" json:"more_policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReply) Reset() {
+	*x = UsageReply{}
+	mi := &file_peer_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReply) ProtoMessage() {}
+
+func (x *UsageReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
+func (*UsageReply) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *UsageReply) GetColdStart() uint64 {
+	if x != nil {
+		return x.ColdStart
+	}
+	return 0
+}
+
+func (x *UsageReply) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *UsageReply) GetAccounts() []*AccountReply {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *UsageReply) GetShares() []string {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *UsageReply) GetPolicies() []*AccountPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *UsageReply) GetMorePolicies() bool {
+	if x != nil {
+		return x.MorePolicies
+	}
+	return false
+}
+
+type AccountReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counted       []int64                `protobuf:"varint,1,rep,packed,name=counted,proto3" json:"counted,omitempty"` // what was reported, and the wants that are granted
+	Answers       []*WantAnswer          `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`         // one for each want
+	Policy        *AccountPolicy         `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountReply) Reset() {
+	*x = AccountReply{}
+	mi := &file_peer_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountReply) ProtoMessage() {}
+
+func (x *AccountReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
+func (*AccountReply) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *AccountReply) GetCounted() []int64 {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *AccountReply) GetAnswers() []*WantAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *AccountReply) GetPolicy() *AccountPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type WantAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	Resource      uint32                 `protobuf:"varint,2,opt,name=resource,proto3" json:"resource,omitempty"` // otherwise, the one that has no room
+	Limit         int64                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WantAnswer) Reset() {
+	*x = WantAnswer{}
+	mi := &file_peer_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WantAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WantAnswer) ProtoMessage() {}
+
+func (x *WantAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
+func (*WantAnswer) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *WantAnswer) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *WantAnswer) GetResource() uint32 {
+	if x != nil {
+		return x.Resource
+	}
+	return 0
+}
+
+func (x *WantAnswer) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type AccountPolicy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`                                 // its own
+	RuleVersion   uint64                 `protobuf:"varint,3,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // 0 if it has no retention rule
+	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                            // a serial of shard 0's
+	Full          uint64                 `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`                                  // a bit for each resource that is at its limit
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountPolicy) Reset() {
+	*x = AccountPolicy{}
+	mi := &file_peer_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountPolicy) ProtoMessage() {}
+
+func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
+func (*AccountPolicy) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *AccountPolicy) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AccountPolicy) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *AccountPolicy) GetRuleVersion() uint64 {
+	if x != nil {
+		return x.RuleVersion
+	}
+	return 0
+}
+
+func (x *AccountPolicy) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *AccountPolicy) GetFull() uint64 {
+	if x != nil {
+		return x.Full
+	}
+	return 0
+}
+
+// The reply says that the shard has reported all earlier usage, and has copied all earlier policies.
+type SyncUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncUsageRequest) Reset() {
+	*x = SyncUsageRequest{}
+	mi := &file_peer_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncUsageRequest) ProtoMessage() {}
+
+func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
+func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *SyncUsageRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type SyncUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncUsageResponse) Reset() {
+	*x = SyncUsageResponse{}
+	mi := &file_peer_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncUsageResponse) ProtoMessage() {}
+
+func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
+func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{48}
+}
+
+type ReadRetentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRetentionRequest) Reset() {
+	*x = ReadRetentionRequest{}
+	mi := &file_peer_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRetentionRequest) ProtoMessage() {}
+
+func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
+func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ReadRetentionRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+type ReadRetentionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // never empty
+	Rule          *RetentionRule         `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Shards        []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // that have reported snapshots of the namespace
+	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // by shard 0's horizon
+	Paused        string                 `protobuf:"bytes,6,opt,name=paused,proto3" json:"paused,omitempty"`                           // why shard 0's rules and names must not be acted on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRetentionResponse) Reset() {
+	*x = ReadRetentionResponse{}
+	mi := &file_peer_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRetentionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRetentionResponse) ProtoMessage() {}
+
+func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
+func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ReadRetentionResponse) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ReadRetentionResponse) GetRule() *RetentionRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *ReadRetentionResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReadRetentionResponse) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ReadRetentionResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+func (x *ReadRetentionResponse) GetPaused() string {
+	if x != nil {
+		return x.Paused
+	}
+	return ""
+}
+
+// The node that gets this call answers for itself.
+type ReadClockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockRequest) Reset() {
+	*x = ReadClockRequest{}
+	mi := &file_peer_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockRequest) ProtoMessage() {}
+
+func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
+func (*ReadClockRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{51}
+}
+
+type ReadClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NowUnixMs     int64                  `protobuf:"varint,1,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClockResponse) Reset() {
+	*x = ReadClockResponse{}
+	mi := &file_peer_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClockResponse) ProtoMessage() {}
+
+func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
+func (*ReadClockResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ReadClockResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+// Which of these snapshots are whole, and have no expiry? With none, it only checks the shard.
+type CheckKeptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckKeptRequest) Reset() {
+	*x = CheckKeptRequest{}
+	mi := &file_peer_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckKeptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckKeptRequest) ProtoMessage() {}
+
+func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
+func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CheckKeptRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CheckKeptRequest) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type CheckKeptResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kept          []string               `protobuf:"bytes,1,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckKeptResponse) Reset() {
+	*x = CheckKeptResponse{}
+	mi := &file_peer_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckKeptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckKeptResponse) ProtoMessage() {}
+
+func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
+func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *CheckKeptResponse) GetKept() []string {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// Deletes those of the snapshots that are still due, and have no name.
+type DeleteDueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	RuleVersion   uint64                 `protobuf:"varint,4,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // of the rule that chose them, or 0 if they have expired
+	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`     // for those that have expired
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDueRequest) Reset() {
+	*x = DeleteDueRequest{}
+	mi := &file_peer_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDueRequest) ProtoMessage() {}
+
+func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
+func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *DeleteDueRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DeleteDueRequest) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *DeleteDueRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *DeleteDueRequest) GetRuleVersion() uint64 {
+	if x != nil {
+		return x.RuleVersion
+	}
+	return 0
+}
+
+func (x *DeleteDueRequest) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+type DeleteDueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deleted       int64                  `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDueResponse) Reset() {
+	*x = DeleteDueResponse{}
+	mi := &file_peer_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDueResponse) ProtoMessage() {}
+
+func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
+func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *DeleteDueResponse) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+type ClearSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tickets       []*Ticket              `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearSnapshotsRequest) Reset() {
+	*x = ClearSnapshotsRequest{}
+	mi := &file_peer_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearSnapshotsRequest) ProtoMessage() {}
+
+func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ClearSnapshotsRequest) GetTickets() []*Ticket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+type ClearSnapshotsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Named         []bool                 `protobuf:"varint,1,rep,packed,name=named,proto3" json:"named,omitempty"` // one for each ticket
+	Paused        string                 `protobuf:"bytes,2,opt,name=paused,proto3" json:"paused,omitempty"`       // as in ReadRetentionResponse
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearSnapshotsResponse) Reset() {
+	*x = ClearSnapshotsResponse{}
+	mi := &file_peer_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearSnapshotsResponse) ProtoMessage() {}
+
+func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ClearSnapshotsResponse) GetNamed() []bool {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *ClearSnapshotsResponse) GetPaused() string {
+	if x != nil {
+		return x.Paused
+	}
+	return ""
+}
+
 // In these two, a page token is the last ID that the shard returned.
 type ListShardHoldsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2251,7 +3326,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +3338,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +3351,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -2303,7 +3378,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +3390,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +3403,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -2350,7 +3425,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xa8\x02\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rtenants.proto\"\xa8\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
@@ -2490,13 +3565,85 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x10\n" +
-	"\x0eTicketResponse\"f\n" +
+	"\x0eTicketResponse\"\xf2\x01\n" +
+	"\vUsageReport\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"cold_start\x18\x02 \x01(\x04R\tcoldStart\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x126\n" +
+	"\baccounts\x18\x04 \x03(\v2\x1a.tidemark.v1.AccountReportR\baccounts\x12&\n" +
+	"\fshares_after\x18\x05 \x01(\tH\x00R\vsharesAfter\x88\x01\x01\x12%\n" +
+	"\x0epolicies_after\x18\x06 \x01(\x04R\rpoliciesAfterB\x0f\n" +
+	"\r_shares_after\"k\n" +
+	"\rAccountReport\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04used\x18\x02 \x03(\x03R\x04used\x12,\n" +
+	"\x05wants\x18\x03 \x03(\v2\x16.tidemark.v1.UsageWantR\x05wants\"%\n" +
+	"\tUsageWant\x12\x18\n" +
+	"\aamounts\x18\x01 \x03(\x03R\aamounts\"\xed\x01\n" +
+	"\n" +
+	"UsageReply\x12\x1d\n" +
+	"\n" +
+	"cold_start\x18\x01 \x01(\x04R\tcoldStart\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x125\n" +
+	"\baccounts\x18\x03 \x03(\v2\x19.tidemark.v1.AccountReplyR\baccounts\x12\x16\n" +
+	"\x06shares\x18\x04 \x03(\tR\x06shares\x126\n" +
+	"\bpolicies\x18\x05 \x03(\v2\x1a.tidemark.v1.AccountPolicyR\bpolicies\x12#\n" +
+	"\rmore_policies\x18\x06 \x01(\bR\fmorePolicies\"\x8f\x01\n" +
+	"\fAccountReply\x12\x18\n" +
+	"\acounted\x18\x01 \x03(\x03R\acounted\x121\n" +
+	"\aanswers\x18\x02 \x03(\v2\x17.tidemark.v1.WantAnswerR\aanswers\x122\n" +
+	"\x06policy\x18\x03 \x01(\v2\x1a.tidemark.v1.AccountPolicyR\x06policy\"X\n" +
+	"\n" +
+	"WantAnswer\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\rR\bresource\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\xa4\x01\n" +
+	"\rAccountPolicy\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
+	"\x05quota\x18\x02 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\x12!\n" +
+	"\frule_version\x18\x03 \x01(\x04R\vruleVersion\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x12\n" +
+	"\x04full\x18\x05 \x01(\x04R\x04full\"(\n" +
+	"\x10SyncUsageRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
+	"\x11SyncUsageResponse\"4\n" +
+	"\x14ReadRetentionRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xcf\x01\n" +
+	"\x15ReadRetentionResponse\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
+	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12\x16\n" +
+	"\x06paused\x18\x06 \x01(\tR\x06paused\"\x12\n" +
+	"\x10ReadClockRequest\"3\n" +
+	"\x11ReadClockResponse\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"F\n" +
+	"\x10CheckKeptRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"'\n" +
+	"\x11CheckKeptResponse\x12\x12\n" +
+	"\x04kept\x18\x01 \x03(\tR\x04kept\"\xa7\x01\n" +
+	"\x10DeleteDueRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1c\n" +
+	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12!\n" +
+	"\frule_version\x18\x04 \x01(\x04R\vruleVersion\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"-\n" +
+	"\x11DeleteDueResponse\x12\x18\n" +
+	"\adeleted\x18\x01 \x01(\x03R\adeleted\"F\n" +
+	"\x15ClearSnapshotsRequest\x12-\n" +
+	"\atickets\x18\x01 \x03(\v2\x13.tidemark.v1.TicketR\atickets\"F\n" +
+	"\x16ClearSnapshotsResponse\x12\x14\n" +
+	"\x05named\x18\x01 \x03(\bR\x05named\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xc6\x0f\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xeb\x13\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
@@ -2522,7 +3669,14 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12A\n" +
 	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
-	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12T\n" +
+	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12@\n" +
+	"\vReportUsage\x12\x18.tidemark.v1.UsageReport\x1a\x17.tidemark.v1.UsageReply\x12J\n" +
+	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
+	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
+	"\tReadClock\x12\x1d.tidemark.v1.ReadClockRequest\x1a\x1e.tidemark.v1.ReadClockResponse\x12J\n" +
+	"\tCheckKept\x12\x1d.tidemark.v1.CheckKeptRequest\x1a\x1e.tidemark.v1.CheckKeptResponse\x12J\n" +
+	"\tDeleteDue\x12\x1d.tidemark.v1.DeleteDueRequest\x1a\x1e.tidemark.v1.DeleteDueResponse\x12Y\n" +
+	"\x0eClearSnapshots\x12\".tidemark.v1.ClearSnapshotsRequest\x1a#.tidemark.v1.ClearSnapshotsResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
 	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -2538,7 +3692,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
@@ -2580,33 +3734,54 @@ var file_peer_proto_goTypes = []any{
 	(*WeighHoldersRequest)(nil),       // 37: tidemark.v1.WeighHoldersRequest
 	(*Ticket)(nil),                    // 38: tidemark.v1.Ticket
 	(*TicketResponse)(nil),            // 39: tidemark.v1.TicketResponse
-	(*ListShardHoldsRequest)(nil),     // 40: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 41: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 42: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 43: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                     // 44: tidemark.v1.Terms
-	(*Dropped)(nil),                   // 45: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 46: tidemark.v1.Relative
-	(*Hold)(nil),                      // 47: tidemark.v1.Hold
-	(*ListHoldsRequest)(nil),          // 48: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 49: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 50: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),         // 51: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 52: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 53: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                 // 54: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                // 55: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 56: tidemark.v1.ListSuspectsResponse
-	(*Snapshot)(nil),                  // 57: tidemark.v1.Snapshot
-	(*ListHoldsResponse)(nil),         // 58: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 59: tidemark.v1.ListSnapshotsResponse
+	(*UsageReport)(nil),               // 40: tidemark.v1.UsageReport
+	(*AccountReport)(nil),             // 41: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                 // 42: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                // 43: tidemark.v1.UsageReply
+	(*AccountReply)(nil),              // 44: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                // 45: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),             // 46: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),          // 47: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),         // 48: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),      // 49: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),     // 50: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),          // 51: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),         // 52: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),          // 53: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),         // 54: tidemark.v1.CheckKeptResponse
+	(*DeleteDueRequest)(nil),          // 55: tidemark.v1.DeleteDueRequest
+	(*DeleteDueResponse)(nil),         // 56: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),     // 57: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),    // 58: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),     // 59: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 60: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 61: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 62: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                     // 63: tidemark.v1.Terms
+	(*Dropped)(nil),                   // 64: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 65: tidemark.v1.Relative
+	(*Hold)(nil),                      // 66: tidemark.v1.Hold
+	(*Quota)(nil),                     // 67: tidemark.v1.Quota
+	(*RetentionRule)(nil),             // 68: tidemark.v1.RetentionRule
+	(*ListHoldsRequest)(nil),          // 69: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 70: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 71: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),         // 72: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 73: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 74: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                 // 75: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                // 76: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 77: tidemark.v1.ListSuspectsResponse
+	(*Snapshot)(nil),                  // 78: tidemark.v1.Snapshot
+	(*ListHoldsResponse)(nil),         // 79: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 80: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	43, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	44, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	44, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	62, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	63, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	63, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	13, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	45, // 4: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	64, // 4: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	23, // 5: tidemark.v1.SettleShardResponse.broken:type_name -> tidemark.v1.Link
 	23, // 6: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
 	23, // 7: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
@@ -2616,67 +3791,90 @@ var file_peer_proto_depIdxs = []int32{
 	23, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	28, // 12: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
 	32, // 13: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	46, // 14: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
-	47, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	42, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	48, // 17: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	49, // 18: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	50, // 19: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 20: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	4,  // 21: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
-	6,  // 22: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	7,  // 23: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	11, // 24: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	13, // 25: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	15, // 26: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	17, // 27: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	19, // 28: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	8,  // 29: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	9,  // 30: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	21, // 31: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	24, // 32: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
-	26, // 33: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	29, // 34: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	30, // 35: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
-	33, // 36: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	35, // 37: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	37, // 38: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 39: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 40: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	38, // 41: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	38, // 42: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
-	40, // 43: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	41, // 44: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	51, // 45: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	5,  // 46: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
-	52, // 47: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	53, // 48: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	12, // 49: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	14, // 50: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	16, // 51: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	18, // 52: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	20, // 53: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	54, // 54: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	10, // 55: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	22, // 56: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	25, // 57: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
-	27, // 58: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	55, // 59: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	31, // 60: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
-	34, // 61: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	36, // 62: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	56, // 63: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	57, // 64: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,  // 65: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	39, // 66: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	39, // 67: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
-	58, // 68: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	59, // 69: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	45, // [45:70] is the sub-list for method output_type
-	20, // [20:45] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	65, // 14: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	66, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	61, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	41, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	42, // 18: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	44, // 19: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	46, // 20: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	45, // 21: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	46, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	67, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	68, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	38, // 25: tidemark.v1.ClearSnapshotsRequest.tickets:type_name -> tidemark.v1.Ticket
+	69, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	70, // 27: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	71, // 28: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 29: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	4,  // 30: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	6,  // 31: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	7,  // 32: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	11, // 33: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	13, // 34: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	15, // 35: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	17, // 36: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	19, // 37: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	8,  // 38: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	9,  // 39: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	21, // 40: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
+	24, // 41: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	26, // 42: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	29, // 43: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	30, // 44: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	33, // 45: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	35, // 46: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	37, // 47: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 48: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 49: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	38, // 50: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
+	38, // 51: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	40, // 52: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	47, // 53: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	49, // 54: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	51, // 55: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	53, // 56: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	55, // 57: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	57, // 58: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	59, // 59: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	60, // 60: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	72, // 61: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	5,  // 62: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	73, // 63: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	74, // 64: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	12, // 65: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	14, // 66: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	16, // 67: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	18, // 68: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	20, // 69: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	75, // 70: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	10, // 71: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	22, // 72: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
+	25, // 73: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	27, // 74: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	76, // 75: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	31, // 76: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	34, // 77: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	36, // 78: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	77, // 79: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	78, // 80: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,  // 81: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	39, // 82: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
+	39, // 83: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	43, // 84: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	48, // 85: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	50, // 86: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	52, // 87: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	54, // 88: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	56, // 89: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	58, // 90: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	79, // 91: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	80, // 92: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	61, // [61:93] is the sub-list for method output_type
+	29, // [29:61] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2687,14 +3885,16 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
+	file_tenants_proto_init()
 	file_peer_proto_msgTypes[21].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,7 +10,8 @@ import (
 
 const resumePlan = `Every layer that the restored catalog knows and does not keep will be deleted for good.
 That includes those that were kept only by holds and snapshots made after the backup.
-Stop every VM that has not pinned its layers again.`
+Stop every VM that has not pinned its layers again.
+Retention goes on too, with the rules, expiries and names of the backup: see "retention plan".`
 
 func init() {
 	cmd := &cobra.Command{

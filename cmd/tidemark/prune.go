@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/retention"
 )
 
 // A pruning is a rule for which snapshots go, and then the ones that do.
@@ -76,32 +78,17 @@ are missing, damaged or unreadable, because those that it keeps might be broken.
 	root.AddCommand(cmd)
 }
 
-// cutoff returns the time before which a snapshot is older than --older-than. It
-// goes by this machine's clock or a node's, whichever deletes less.
-func (p *pruning) cutoff(ctx context.Context, r *remote) (int64, error) {
+// now goes by this machine's clock or a node's, whichever deletes less.
+func (p *pruning) now(ctx context.Context, r *remote) (int64, error) {
 	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return 0, err
 	}
-	now := min(time.Now().UnixMilli(), topology.NowUnixMs)
-	return now - time.Duration(p.olderThan).Milliseconds(), nil
-}
-
-// withoutNewest drops the snapshots of the n latest creation times from a sorted
-// list. Snapshots of the same time count as one, so chance never chooses between
-// them, and a squash's copy does not take the place of another checkpoint.
-func withoutNewest(sorted []*api.Snapshot, n uint) []*api.Snapshot {
-	for ; n > 0 && len(sorted) > 0; n-- {
-		newest := sorted[len(sorted)-1].CreatedUnixMs
-		for len(sorted) > 0 && sorted[len(sorted)-1].CreatedUnixMs == newest {
-			sorted = sorted[:len(sorted)-1]
-		}
-	}
-	return sorted
+	return min(time.Now().UnixMilli(), topology.NowUnixMs), nil
 }
 
 func (p *pruning) choose(ctx context.Context, r *remote) error {
-	cutoff, err := p.cutoff(ctx, r)
+	now, err := p.now(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -116,19 +103,21 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	if p.names, err = r.namesOf(ctx, ""); err != nil {
 		return err
 	}
-	slices.SortFunc(all, func(a, b *api.Snapshot) int {
-		return cmp.Or(cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs), cmp.Compare(a.Id, b.Id))
-	})
 	p.matched = len(all)
-	for _, s := range withoutNewest(all, p.keepLast) {
-		switch {
-		case p.olderThan > 0 && s.CreatedUnixMs >= cutoff:
-		case len(p.names[s.Id]) > 0 && !p.named:
-			p.spared++
-		default:
-			p.doomed = append(p.doomed, s)
+	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(min(p.keepLast, math.MaxInt32))}
+	selector := retention.NewSelector(rule, now)
+	retention.SortNewestFirst(all)
+	for _, listed := range all {
+		due, _ := selector.Add(listed)
+		for _, s := range due {
+			if len(p.names[s.Id]) > 0 && !p.named {
+				p.spared++
+			} else {
+				p.doomed = append(p.doomed, s)
+			}
 		}
 	}
+	slices.Reverse(p.doomed)
 	return nil
 }
 
@@ -185,15 +174,30 @@ func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {
 // An age is a flag for a duration, which may be in days.
 type age time.Duration
 
-func (a *age) Type() string   { return "age" }
-func (a *age) String() string { return time.Duration(*a).String() }
+const day = 24 * time.Hour
+
+func (a *age) Type() string { return "age" }
+
+func (a *age) String() string {
+	switch d := time.Duration(*a); {
+	case d == 0:
+		return "0"
+	case d%day == 0:
+		return fmt.Sprintf("%dd", d/day)
+	default:
+		return d.String()
+	}
+}
+
+// milliseconds rounds up, because the API takes 0 for no age at all.
+func (a *age) milliseconds() int64 { return (time.Duration(*a) + time.Millisecond - 1).Milliseconds() }
 
 func (a *age) Set(text string) error {
 	d, err := time.ParseDuration(text)
 	if number, inDays := strings.CutSuffix(text, "d"); inDays {
 		var days uint64
 		days, err = strconv.ParseUint(number, 10, 16)
-		d = time.Duration(days) * 24 * time.Hour
+		d = time.Duration(days) * day
 	}
 	if *a = age(d); err != nil || d < 0 {
 		return errors.New("give an age such as 90m, 12h or 30d")

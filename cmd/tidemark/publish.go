@@ -21,7 +21,9 @@ chain is then kept until the snapshot is deleted.`,
 		Example: `  tidemark publish $LAYER --namespace ci --label image=python --label build=417`,
 		Args:    cobra.ExactArgs(1),
 	}
+	ttl := takesTTL(cmd)
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		req.TtlMs = ttl.milliseconds()
 		req.Holder, req.Head = r.holder, args[0]
 		if req.Token == "" {
 			req.Token = ids.NewToken().String()

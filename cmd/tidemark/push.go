@@ -39,7 +39,9 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
   tidemark push --parent $BASE --diff memory=mem.diff disk=rootfs.img state=vm.state`,
 	}
+	ttl := takesTTL(cmd)
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
+		o.TTL = time.Duration(*ttl)
 		if o.Files, err = parseFiles(args, diffs); err != nil {
 			return fmt.Errorf("%w: %w", errUsage, err)
 		}

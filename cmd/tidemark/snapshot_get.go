@@ -25,6 +25,9 @@ func init() {
 		if s.PublishedBy != nil {
 			r.row("published by " + describeActor(s.PublishedBy))
 		}
+		if s.ExpiresUnixMs != 0 {
+			r.row("It " + describeExpiry(s) + ", unless it has a name.")
+		}
 		r.layers(chain...)
 		return r.object(&api.GetSnapshotResponse{Snapshot: s, Chain: chain}, nil)
 	})

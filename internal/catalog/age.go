@@ -66,6 +66,8 @@ func (tx *Tx) notePublished(l *Layer, created int64) {
 type Original struct {
 	Created int64   // 0 if that shard has not answered
 	Refusal Refusal // if the snapshot is gone
+
+	Expires, LatestCreated int64 // as in Snapshot
 }
 
 // creationTime decides the time of a new snapshot.

@@ -127,6 +127,8 @@ func (v *View) auditSnapshot(s Snapshot) string {
 		return fmt.Sprintf("%v does not keep its head", s.ID)
 	case !v.has(namespaceKey(s.Namespace, s.ID.Serial)):
 		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
+	case s.Expires != 0 && !v.has(expiryKey(s.Expires, s.ID.Serial)):
+		return fmt.Sprintf("%v is not listed under its expiry", s.ID)
 	}
 	for _, l := range s.Labels {
 		if !v.has(labelKey(s.Namespace, l).serial(s.ID.Serial)) {

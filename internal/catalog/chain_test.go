@@ -58,7 +58,7 @@ func randomSpec() Spec {
 // row's copies may end above it, at it or below it.
 func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 	rows := newDiskRows(t)
-	tx := NewTx(rows, &State{serials: serials{next: 1000}}, Env{Shard: 1})
+	tx := NewTx(rows, &State{serials: serials{next: 1000}, memo: &memo{}}, Env{Shard: 1})
 	for linkAt := range MaxDepth {
 		var want []Entry
 		var top Layer
@@ -88,7 +88,7 @@ func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 func BenchmarkChain(b *testing.B) {
 	const layers, lineages = 3_000_000, 10_000
 	rows := newDiskRows(b)
-	tx := NewTx(rows, &State{serials: serials{next: 1}}, Env{})
+	tx := NewTx(rows, &State{serials: serials{next: 1}, memo: &memo{}}, Env{})
 	tops := make([]Layer, lineages)
 	for range layers {
 		top := &tops[rand.N(lineages)]
@@ -113,7 +113,7 @@ func BenchmarkChain(b *testing.B) {
 // A pin's chain is read outside the order, so by then its head may have been
 // released, deleted, forgotten and adopted as a stray.
 func TestTheChainOfAStrayIsAnError(t *testing.T) {
-	tx, head := NewTx(newDiskRows(t), &State{serials: serials{next: 10}}, Env{}), ids.Layer{Serial: 5}
+	tx, head := NewTx(newDiskRows(t), &State{serials: serials{next: 10}, memo: &memo{}}, Env{}), ids.Layer{Serial: 5}
 	tx.adopt(Layer{ID: head})
 	if chain := tx.Chain(head); tx.Err() == nil {
 		t.Errorf("got the chain %v", chain)

@@ -192,11 +192,9 @@ func (tx *Tx) Confirm(gone []Doomed) {
 			if l.keeps != 0 {
 				tx.remove(dyingChildKey(l.keeps, d.serial))
 			}
-			n := &tx.State.Counts
-			n.Layers--
-			n.Bytes -= l.Spec.Size
-			n.DeletedLayers++
-			n.DeletedBytes += l.Spec.Size
+			tx.uncountLayer(&l)
+			tx.State.Counts.DeletedLayers++
+			tx.State.Counts.DeletedBytes += l.storedBytes()
 		}
 		l.State = Deleted
 		tx.putLayer(l)

@@ -11,7 +11,8 @@
 //
 // Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
 // serials.go, ownership.go and loss.go keep a copy of the catalog from doing harm.
-// recovery.go and mend.go matter only after a restore or a forced start. keys.go
+// recovery.go and mend.go matter only after a restore or a forced start. usage.go and
+// expiry.go connect quotas and retention, on which no invariant rests. keys.go
 // draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I16.
 package catalog
 
@@ -42,6 +43,7 @@ const (
 	GrantLapsed
 	WrongKey
 	ClearOnEncrypted
+	QuotaExceeded
 )
 
 func (r Refusal) Error() string {
@@ -80,6 +82,8 @@ func (r Refusal) Error() string {
 		return "the name does not point to what was expected; read it again, and use a new token"
 	case SnapshotNamed:
 		return "the snapshot has a name; move or remove its names first"
+	case QuotaExceeded:
+		return "the quota is used up; delete something or have an admin raise it, and use a new token"
 	}
 	return "refused"
 }

@@ -42,6 +42,7 @@ func (tx *Tx) LoadFiller(req Request, parent ids.Layer, batch []Filler, answer L
 				under = layers[i-f.Back]
 			}
 			layer := Layer{State: Sealed, Filler: true, Spec: Spec{Kind: FillerName, Size: f.Size, SHA256: f.SHA256}}
+			layer.payer.Namespace = FillerName
 			if f.Publish {
 				layer.published = tx.env.Now
 			}

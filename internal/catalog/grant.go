@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -130,6 +131,7 @@ type Add struct {
 	Request
 	Parent ids.Layer
 	Specs  []Spec
+	Payer  Payer
 
 	// ParentPublished comes with a forwarded request: it is LastPublished of
 	// the parent, which only the parent's shard knows.
@@ -180,6 +182,9 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if err := tx.mayIssue(); err != nil {
 			return record{}, err
 		}
+		if err := tx.withinQuota(req.uploads(), req.Payer.accounts()...); err != nil {
+			return record{}, err
+		}
 		return tx.stack(req, parent), nil
 	})
 	if err == nil && rec.outcome == forwarded {
@@ -191,7 +196,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 // stack gives the new layers consecutive serials, so a record need only name the last.
 func (tx *Tx) stack(req Add, top Layer) record {
 	for _, spec := range req.Specs {
-		top = tx.addChild(top, Layer{State: Open, Spec: spec})
+		top = tx.addChild(top, Layer{State: Open, Spec: spec, payer: req.Payer, neverSealed: true})
 	}
 	rec := tx.hold(req.Request, top.ID, 0)
 	rec.added = uint8(len(req.Specs))
@@ -210,8 +215,7 @@ func (tx *Tx) addChild(parent, l Layer) Layer {
 	}
 	tx.cover(&l, parent)
 	tx.putLayer(l)
-	tx.State.Counts.Layers++
-	tx.State.Counts.Bytes += l.Spec.Size
+	tx.countLayer(&l)
 	return l
 }
 
@@ -260,6 +264,7 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 			return LayerNotSealed
 		}
 		l.State = Sealed
+		tx.countSealing(&l)
 		tx.putLayer(l)
 	}
 	return nil
@@ -271,6 +276,7 @@ type Publish struct {
 	Head      ids.Layer
 	Namespace string
 	Labels    []Label
+	TTL       int64 // in milliseconds; 0 if it does not expire
 
 	// What other shards have said about the snapshots that the request names.
 	After  int64     // the creation time of the one that it follows, or 0
@@ -300,7 +306,11 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		if err != nil {
 			return record{}, err
 		}
+		if err := tx.withinQuota(oneSnapshot, tenants.Namespace(req.Namespace)); err != nil {
+			return record{}, err
+		}
 		s.Created = created
+		tx.setLifetime(&s, req)
 		tx.notePublished(&head, created)
 		return tx.publish(s, tx.newID()), nil
 	})
@@ -319,6 +329,8 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 	s.PublishedBy = today.PublishedBy
 	s.Deleted = true
 	s.Created = today.Created
+	s.Expires = today.Expires
+	s.LatestCreated = today.LatestCreated
 	return s, nil
 }
 
@@ -330,7 +342,9 @@ func (tx *Tx) publish(s Snapshot, serial uint64) record {
 	for _, l := range s.Labels {
 		tx.mark(labelKey(s.Namespace, l).serial(serial))
 	}
+	tx.indexExpiry(&s)
 	tx.State.Counts.Snapshots++
+	tx.Tenants().Charge(tenants.Namespace(s.Namespace), oneSnapshot)
 	return record{outcome: published, serial: serial}
 }
 
@@ -357,6 +371,11 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	if err != nil {
 		return 0
 	}
+	return tx.deleteSnapshot(s, cleared)
+}
+
+func (tx *Tx) deleteSnapshot(s Snapshot, cleared uint64) (toClear uint64) {
+	id := s.ID
 	if s.ticket > cleared {
 		return s.ticket
 	}
@@ -369,7 +388,9 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	tx.put(snapshotKey(id.Serial), &s)
 	tx.remove(headKey(s.Head.Serial, id.Serial))
 	tx.remove(namespaceKey(s.Namespace, id.Serial))
+	tx.unindexExpiry(&s)
 	tx.State.Counts.Snapshots--
+	tx.Tenants().Charge(tenants.Namespace(s.Namespace), oneSnapshot.Negated())
 	tx.State.memo.deleted(id.Serial, tx.State.NextSerial())
 	tx.retire(s.token)
 	tx.bury(tombstones{snapshots: []uint64{id.Serial}})

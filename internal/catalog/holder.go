@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -55,6 +56,10 @@ func (tx *Tx) Register(host, bootID string) (ids.Holder, error) {
 	} else if tx.State.lastHolder == math.MaxUint32 {
 		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
 	}
+	if err := tx.withinQuota(oneHolder, tenants.Host(host)); err != nil {
+		return ids.Holder{}, err
+	}
+	tx.Tenants().Charge(tenants.Host(host), oneHolder)
 	tx.State.lastHolder++
 	id := tx.HolderID(tx.State.lastHolder)
 	if home, found := tx.homeOfMachine(host); found {
@@ -189,6 +194,9 @@ func (tx *Tx) fence(id ids.Holder, reason string) {
 		tx.mark(in(tableDriving).holder(id.Number))
 		tx.remove(watchedKey(id.Number))
 		tx.Refuse(id.Number)
+		if h.Host != "" { // one that was recalled was never counted
+			tx.Tenants().Linger(tenants.Host(h.Host), oneHolder)
+		}
 	}
 }
 

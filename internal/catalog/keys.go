@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -34,6 +35,7 @@ const (
 
 	tableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
 	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot
+	tableExpiry    = 'X' // time of its expiry, serial of such a snapshot
 	tableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
 
@@ -52,6 +54,8 @@ const (
 	tableFenced   = 'f' // holder
 	tableDraining = 'g' // fenced holder that may still have holds here
 
+	// Package tenants has the tables 'u' and 'v'.
+
 	// Only on shard 0.
 	tableHolder  = 'o' // holder → Holder
 	tableBoot    = 'i' // host, 0, boot ID → holder
@@ -68,7 +72,7 @@ const (
 )
 
 // Reread has the tables whose rows are often read twice.
-var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo, tableName}
+var Reread = []byte{tableLayer, tableSnapshot, tableLinkTo, tableName, tenants.TableBalances, tenants.TableRecords}
 
 // ReadAhead has the tables whose rows are read just before a decision and in it,
 // and are seldom read soon after they are written.
@@ -148,6 +152,10 @@ func heldKey(layer, hold uint64) key { return in(tableHeld).serial(layer).serial
 
 func namespaceKey(namespace string, snapshot uint64) key {
 	return in(tableNamespace).text(namespace).serial(snapshot)
+}
+
+func expiryKey(at int64, snapshot uint64) key {
+	return in(tableExpiry).serial(uint64(at)).serial(snapshot)
 }
 
 func linkToKey(parent ids.Layer) key {

@@ -41,6 +41,9 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if err := tx.mayIssue(); err != nil {
 			return record{}, err
 		}
+		if err := tx.withinQuota(req.uploads(), req.Payer.accounts()...); err != nil {
+			return record{}, err
+		}
 		parent, err := tx.attach(req.Token, req.Parent, answer)
 		if err != nil {
 			return record{}, err

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // A memo is what one arbiter remembers in order to spare its decisions some
 // reads. Each of its arrays is indexed by a number, modulo its size. None can
@@ -19,6 +22,8 @@ type memo struct {
 	// confirmedStart is the time at uptime 0, as of the last request whose
 	// caller's clock agreed with the node's. It is 0 until there has been one.
 	confirmedStart int64
+	// changed has the accounts whose usage has yet to be reported.
+	changed tenants.Changed
 }
 
 func slot[T any](table []T, n uint64) *T { return &table[n%uint64(len(table))] }

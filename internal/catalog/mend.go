@@ -161,8 +161,7 @@ func (tx *Tx) drop(l Layer) {
 	tx.unmarkMissing(l.ID)
 	tx.putLayer(l)
 	tx.lose(l.ID.Serial)
-	n := &tx.State.Counts
-	n.Layers, n.Bytes = n.Layers-1, n.Bytes-l.Spec.Size
+	tx.uncountLayer(&l)
 	tx.State.Recovery.Layers++
 }
 

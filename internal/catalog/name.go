@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -68,6 +69,11 @@ func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 		if req.From != nil && *req.From != old.Snapshot {
 			return record{}, NameMoved
 		}
+		if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
+			if err := tx.withinQuota(oneName, tenants.OwnerOfName(req.Name)); err != nil {
+				return record{}, err
+			}
+		}
 		if req.To.Serial != 0 && !tx.named(req.To) {
 			if err := tx.redeem(req, stamped); err != nil {
 				return record{}, err
@@ -79,6 +85,7 @@ func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 		if req.To.Serial != 0 {
 			tx.put(nameKey(req.Name), &Name{Snapshot: req.To})
 			tx.mark(namedKey(req.To).text(req.Name))
+			tx.Tenants().Charge(tenants.OwnerOfName(req.Name), oneName)
 		}
 		return record{outcome: renamed, shard: old.Snapshot.Shard, serial: old.Snapshot.Serial}, nil
 	})
@@ -88,6 +95,7 @@ func (tx *Tx) SetName(req Naming, stamped Stamped) (ids.Snapshot, error) {
 func (tx *Tx) removeName(n Name) {
 	tx.remove(nameKey(n.Name))
 	tx.remove(namedKey(n.Snapshot).text(n.Name))
+	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), oneName.Negated())
 }
 
 // redeem uses up the snapshot's ticket, if that is the one it was stamped with.

@@ -77,10 +77,7 @@ type Deletion struct {
 	By   string // of a snapshot: its DeletedBy
 }
 
-const (
-	whyStray    = "the object was in the bucket, and its layer was already gone"
-	whySnapshot = "a user deleted it"
-)
+const whyStray = "the object was in the bucket, and its layer was already gone"
 
 // Deletion explains a layer that is condemned or deleted.
 func (l *Layer) Deletion() Deletion {
@@ -120,7 +117,7 @@ func (v *View) Deletions(since int64, after Bookmark, limit int) (found []Deleti
 		for _, serial := range t.snapshots {
 			id := ids.Snapshot{Shard: v.shard, Serial: serial}
 			tombstone, _ := v.Snapshot(id)
-			found = append(found, Deletion{ID: id, At: t.at, Why: whySnapshot, By: tombstone.DeletedBy})
+			found = append(found, Deletion{ID: id, At: t.at, Why: tombstone.deleter.text(), By: tombstone.DeletedBy})
 		}
 		for _, serial := range t.layers {
 			l, _ := v.row(serial)

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // A LayerState only ever moves forward, except that a stray's tombstone is
 // condemned again. The values are stored, and are those of the API.
@@ -54,6 +57,9 @@ type Layer struct {
 	stray bool   // adopted from the bucket; it keeps nothing
 	end   *end   // once it is condemned, unless it was never more than a stray
 
+	payer       Payer
+	neverSealed bool // it is open, or was condemned while it was
+
 	// published is the creation time of its latest snapshot, or 0. A link has
 	// the time that the snapshots of its children must come after. See age.go.
 	published int64
@@ -96,6 +102,7 @@ func (l *Layer) fields(c *codec) {
 	}
 	if !l.isLink {
 		l.Spec.fields(c)
+		l.payerFields(c)
 		if c.optional(l.end != nil) {
 			if c.reading {
 				l.end = &end{}
@@ -106,6 +113,20 @@ func (l *Layer) fields(c *codec) {
 	}
 	c.fixed(l.token[:])
 	number(c, &l.born)
+}
+
+// payerFields takes one byte for a sealed layer of the default namespace, and for filler.
+func (l *Layer) payerFields(c *codec) {
+	named := l.payer.Namespace != "" && l.payer.Namespace != tenants.DefaultNamespace && !l.Filler
+	c.flags(&l.neverSealed, &named)
+	if named {
+		c.text(&l.payer.Namespace)
+	} else if l.Filler {
+		l.payer.Namespace = FillerName
+	}
+	if l.neverSealed {
+		c.text(&l.payer.Host)
+	}
 }
 
 // older codes a serial by its distance from a later one.
@@ -134,6 +155,10 @@ type Snapshot struct {
 	Deleted   bool
 	Created   int64 // Unix milliseconds; see age.go
 
+	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See expiry.go.
+	Expires, LatestCreated int64
+	deleter                deleter
+
 	// ReplacedBy is the copy in favour of which it was deleted, if any.
 	ReplacedBy ids.Snapshot
 	// These are copies of Tx.Actor.
@@ -152,14 +177,20 @@ func (s *Snapshot) fields(c *codec) {
 	stamped := s.ticket != 0
 	replaced := s.ReplacedBy.Serial != 0
 	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
+	retained := s.Expires != 0 || s.LatestCreated != 0 || s.deleter != byCaller
 	hasKey := s.Key != ""
-	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors, &hasKey)
+	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors, &hasKey, &retained)
 	if hasKey {
 		c.text(&s.Key)
 	}
 	if hasActors {
 		c.text(&s.PublishedBy)
 		c.text(&s.DeletedBy)
+	}
+	if retained {
+		number(c, &s.Expires)
+		number(c, &s.LatestCreated)
+		number(c, &s.deleter)
 	}
 	if isLate {
 		number(c, &late)

@@ -10,8 +10,8 @@ import (
 )
 
 // formatVersion changes whenever an older binary would misread the rows. Formats
-// up to 5 had no ownership records, were never released, and cannot be upgraded.
-const formatVersion = 6
+// up to 6 counted no usage, were never released, and cannot be upgraded.
+const formatVersion = 7
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -58,9 +58,10 @@ type Pass struct {
 
 // Counts are for people, metrics and place. No promise rests on them.
 type Counts struct {
-	Layers, Bytes               int64 // not yet deleted
+	Layers, Bytes               int64 // not yet deleted; only sealed layers have bytes
 	DeletedLayers, DeletedBytes int64
 	Snapshots, Holds, Links     int64
+	Expired                     int64 // snapshots that retention has deleted
 }
 
 func (s *State) fields(c *codec) {
@@ -88,7 +89,7 @@ func (s *State) fields(c *codec) {
 		number(c, &p.LastMillis)
 	}
 	n := &s.Counts
-	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links} {
+	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links, &n.Expired} {
 		number(c, count)
 	}
 }

@@ -33,6 +33,7 @@ const (
 	forwarded
 	loaded
 	renamed
+	changed // an expiry, a quota or a retention rule
 )
 
 // A record is the decision on a token (I8).
@@ -65,6 +66,7 @@ func (r *record) fields(c *codec) {
 	case renamed:
 		number(c, &r.shard)
 		number(c, &r.serial)
+	case changed:
 	default:
 		c.damaged = true
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -34,6 +35,8 @@ type Tx struct {
 	State *State
 	// Actor says who asked for the decision. It is stored for the audit record, and no rule reads it.
 	Actor string
+	// NoRoom is shard 0's refusal to reserve room in a quota for this request, if it has refused.
+	NoRoom *tenants.Exceeded
 
 	env    Env
 	writes Rows

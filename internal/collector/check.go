@@ -20,6 +20,9 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	if err := c.checkRows(ctx, report); err != nil {
 		return nil, err
 	}
+	if err := c.checkUsage(report); err != nil {
+		return nil, err
+	}
 	if err := c.checkObjects(ctx, report); err != nil {
 		return nil, err
 	}
@@ -86,6 +89,19 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	return view.Err()
 }
 
+// checkUsage pauses nothing, because no deletion rests on a count.
+func (c *Collector) checkUsage(report *api.CheckResponse) error {
+	view := c.Arbiter.Committed()
+	problems := view.RecountUsage()
+	if view.Err() != nil {
+		return view.Err()
+	}
+	for _, problem := range problems {
+		Note(report, fmt.Sprintf("shard %d, usage: %s", c.Shard, problem))
+	}
+	return nil
+}
+
 func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	for after := []byte(nil); ctx.Err() == nil; {
@@ -132,7 +148,7 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		status := &api.GetCollectorResponse{
 			Paused: s.WhyPaused(), HorizonUnixMs: s.Horizon,
 			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
-			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes,
+			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
 			FullMarks: s.Mark.Finished, LastMarkMs: s.Mark.LastMillis, MarkedLayers: s.Mark.Seen,
 			Losses: &api.Losses{

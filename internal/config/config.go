@@ -127,6 +127,8 @@ type Collector struct {
 	MarkRest time.Duration `toml:"mark_rest"`
 	// ReconcileRest is the pause between two listings of the bucket.
 	ReconcileRest time.Duration `toml:"reconcile_rest"`
+	// RetentionRest is the least pause between two passes over the retention rules.
+	RetentionRest time.Duration `toml:"retention_rest,omitzero"`
 	// ScrubLayers is how many layers a second each shard reads the ends of, and
 	// ScrubMiB how many MiB a second it reads of whole layers. 0 turns either off.
 	ScrubLayers float64 `toml:"scrub_layers_per_second"`
@@ -166,6 +168,7 @@ func Default() Node {
 			TokenWindow:   time.Hour,
 			MarkRest:      5 * time.Minute,
 			ReconcileRest: 10 * time.Minute,
+			RetentionRest: time.Minute,
 			ScrubLayers:   10,
 			ScrubMiB:      1,
 		},
@@ -271,6 +274,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("collector.scrub_layers_per_second and scrub_mib_per_second: use 0 or more")
 	case n.Collector.KeepDeletions < 0:
 		return fmt.Errorf(`collector.keep_deletions: use a duration of "0s" or more`)
+	case n.Collector.RetentionRest < 100*time.Millisecond:
+		return fmt.Errorf(`collector.retention_rest: use a duration of "100ms" or more`)
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}

@@ -27,6 +27,7 @@ const patience = 2 * time.Second
 type Cluster interface {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
+	api.TenantServiceClient
 	api.PeerServiceClient
 }
 

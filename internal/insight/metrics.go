@@ -42,6 +42,7 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 		wg.Go(func() { m.shard(ctx, shardSink(to, id), ids.Shard(id)) })
 	}
 	if m.leads(0) {
+		wg.Go(func() { m.namespaces(ctx, to) })
 		if silent, err := m.observer.Suspects(ctx); err == nil {
 			sink{to: to}.gauge("suspect_holders", "Holders that have stopped sending heartbeats.", float64(silent.Count))
 			sink{to: to}.gauge("suspect_pinned_bytes", "What fencing the suspects would free, at least.", float64(silent.PinnedBytes))
@@ -60,7 +61,7 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	}
 	s.problems("shard_problem", c.Problems)
 	s.gauge("layers", "Layers that are not deleted.", float64(c.Layers))
-	s.gauge("live_bytes", "The size of the layers that are not deleted.", float64(c.Bytes))
+	s.gauge("live_bytes", "The size of the sealed layers that are not deleted.", float64(c.Bytes))
 	s.gauge("snapshots", "Snapshots that are not deleted.", float64(c.Snapshots))
 	s.gauge("holds", "Active holds, those of links too.", float64(c.Holds))
 	s.gauge("collector_paused", "1 while an operator or an alarm has stopped deletion.", oneIf(c.Paused != ""))
@@ -72,6 +73,7 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	s.send(prometheus.CounterValue, "marks_total", "Full marks that have finished.", float64(c.FullMarks))
 	s.send(prometheus.CounterValue, "reclaimed_layers_total", "Layers that the store has deleted.", float64(c.DeletedLayers))
 	s.send(prometheus.CounterValue, "reclaimed_bytes_total", "The size of the layers that the store has deleted.", float64(c.DeletedBytes))
+	s.send(prometheus.CounterValue, "expired_snapshots_total", "Snapshots that retention has deleted.", float64(c.ExpiredSnapshots))
 	if c.BackupEveryMs > 0 {
 		s.gauge("backup_every_seconds", "The period of the backup schedule.", float64(c.BackupEveryMs)/1000)
 		s.gauge("backup_timestamp_seconds", "When the newest complete backup began; 0 if none is known.", float64(c.BackupUnixMs)/1000)

@@ -99,6 +99,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			n.watchHosts(ctx, group, local)
 		}
 		n.keepBackups(ctx, group, local)
+		n.serveTenants(ctx, group, local, log)
 		defer n.router.Lead(local)()
 		chore.Run(ctx, log, slices.Concat(
 			owner.Chores(), local.Chores(collector.DefaultSizes.Batch), local.Settler.Chores(),

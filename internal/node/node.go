@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/dirs"
@@ -36,6 +37,7 @@ type node struct {
 	engine engine.Engine
 	router *server.Router
 	health health.Registry
+	hosts  access.HostList
 
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]
@@ -81,6 +83,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
+	n.router.Clock = &n.clock
 	n.router.Proofs = proofs
 	if n.credential != nil {
 		n.guard = access.New(access.Options{
@@ -90,6 +93,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)
 	}
+	followHosts := n.openHostList()
 	n.router.Mount(mux, rejoined, n.guard, &n.health)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 
@@ -114,6 +118,10 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	group.Go(func() error { return n.watchGeneration(ctx) })
 	group.Go(func() error {
 		n.keys.Run(ctx, &n.health)
+		return nil
+	})
+	group.Go(func() error {
+		chore.Run(ctx, log, followHosts)
 		return nil
 	})
 	return group.Wait()

@@ -63,7 +63,7 @@ func (d *door) admit(ctx context.Context, procedure string, header http.Header, 
 	}
 	switch procedure {
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
-		api.AdminServiceSettleProcedure:
+		api.AdminServiceSettleProcedure, api.TenantServicePlanRetentionProcedure:
 	default:
 		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > trunk.CallTimeout {
 			var cancel context.CancelFunc

@@ -53,6 +53,7 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 		mount(api.NewAccessServiceHandler(guard, options))
 	}
 	mount(api.NewRepositoryServiceHandler(services, options))
+	mount(api.NewTenantServiceHandler(services, options))
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
 

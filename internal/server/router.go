@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -21,6 +22,8 @@ import (
 	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/quota"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/watch"
@@ -39,13 +42,15 @@ const (
 // Local is a shard that this node leads.
 type Local struct {
 	*shard.Shard
-	Collector *collector.Collector
-	Scrubber  *collector.Scrubber
-	Owner     *ownership.Owner
-	Settler   *settle.Shard
-	Backup    *backup.Shard
-	Watch     *watch.Watch     // only on shard 0
-	Schedule  *backup.Schedule // likewise, if there is one
+	Collector  *collector.Collector
+	Scrubber   *collector.Scrubber
+	Owner      *ownership.Owner
+	Settler    *settle.Shard
+	Backup     *backup.Shard
+	Accountant *quota.Accountant
+	Retention  *retention.Worker
+	Watch      *watch.Watch     // only on shard 0
+	Schedule   *backup.Schedule // likewise, if there is one
 }
 
 // A Router knows where each shard is.
@@ -53,6 +58,8 @@ type Router struct {
 	// Store and Proofs renew the URLs of holds whose shard is down. Set them before Mount.
 	Store  shard.Store
 	Proofs *proof.Signer
+	// Clock is the node's, for retention. Set it before Mount too.
+	Clock clock.Clock
 
 	config     config.Node
 	repository ids.Repository
@@ -67,6 +74,7 @@ type Router struct {
 	// those that have waited for a while on its leader.
 	leaderless, relaying [ids.MaxShards]waitList
 	listed               atomic.Int32 // shard 0 has listed at least this many
+	plans                atomic.Int32 // dry runs of retention that are under way
 	peers                sync.Map     // URL → *peer
 }
 

@@ -212,6 +212,8 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 		status.Problems = append(status.Problems, status.Ownership.Problem)
 	}
 	status.Problems = append(status.Problems, l.Scrubber.Problems()...)
+	status.Problems = append(status.Problems, l.Accountant.Problems()...)
+	status.Problems = append(status.Problems, l.Retention.Problems()...)
 	if l.Schedule != nil {
 		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
 		status.BackupUnixMs = l.Schedule.Newest()

@@ -78,5 +78,5 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
-	return &catalog.Original{Created: found.CreatedUnixMs}, nil
+	return &catalog.Original{Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs}, nil
 }

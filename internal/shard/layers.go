@@ -30,7 +30,8 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	}
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
 	applyPermit(&add.Request, permit, denied)
-	added, err := decideInTurn(ctx, s, tenantOf(req.Caller, permit, denied), func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
+	s.setPayer(ctx, &add, permit)
+	added, err := decideWithinQuota(ctx, s, tenantOf(req.Caller, permit, denied), func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +53,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	add := catalog.Add{
 		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
 		Specs:   f.specs(req.GetLayers()),
+		Payer:   catalog.Payer{Namespace: f.namespace(req.GetNamespace())},
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
 	f.checkParts(req.GetLayers(), add.Specs)
@@ -99,7 +101,7 @@ func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, tenant string
 	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	verdicts, storeErr := s.Store.Verify(storeCtx, s.Arbiter.Committed().Unsealed(head))
-	result, err := decideInTurn(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	result, err := decideWithinQuota(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
 	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
 		err = fmt.Errorf("%w: %v", err, storeErr)
 	}

@@ -19,6 +19,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	add.ParentPublished = req.ParentPublishedUnixMs
 	permit, denied := s.forwardedPermit(req)
 	applyPermit(&add.Request, permit, denied)
+	s.setPayer(ctx, &add, permit)
 	added, err := linking(ctx, s, tenantOf(req.Request.Caller, permit, denied), func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})
@@ -35,7 +36,7 @@ func linking[T any](ctx context.Context, s *Shard, tenant string, f func(*catalo
 	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
 		answer := last
-		result, err := decideInTurn(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
+		result, err := decideWithinQuota(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
 		need, pending := errors.AsType[catalog.NeedLink](err)
 		if !pending || attempt == attempts {
 			return result, err

@@ -104,6 +104,8 @@ func holdReply(h catalog.Hold, holder string) *api.Hold {
 
 func snapshotReply(s catalog.Snapshot) *api.Snapshot {
 	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
+	reply.ExpiresUnixMs = s.Expires
+	reply.LatestCreatedUnixMs = s.LatestCreated
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))

@@ -49,6 +49,10 @@ type Shard struct {
 	Announce func(context.Context) error
 	// Well reports whether other shards may forward to this one. Nil means that they may.
 	Well func() bool
+	// HostOf says whose a holder is, from the node's own copy. Nil means that no host is charged.
+	HostOf func(ctx context.Context, holder uint32) string
+	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
+	Reserver Reserver
 
 	recent recentChains
 }
@@ -103,6 +107,7 @@ var reasons = map[catalog.Refusal]api.Reason{
 	catalog.SnapshotNamed:    api.SnapshotNamed,
 	catalog.NotGranted:       api.NotGranted,
 	catalog.GrantLapsed:      api.GrantLapsed,
+	catalog.QuotaExceeded:    api.QuotaExceeded,
 }
 
 // Passing reports whether a call failed only because its shard is changing its leader

@@ -18,11 +18,15 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		Head:      field(f, "head", req.Head, ids.ParseLayer),
 		Namespace: f.namespace(req.Namespace),
 		Labels:    f.labels(req.Labels),
+		TTL:       f.lifetime("ttl_ms", req.TtlMs),
 	}
 	optional(f, "follows", req.Follows, parseFollows)
 	optional(f, "copy_of", req.CopyOf, ids.ParseSnapshot)
 	if req.Follows != "" && req.CopyOf != "" {
 		f.reject("follows", "a copy keeps the age of its original, so it cannot follow anything")
+	}
+	if req.TtlMs != 0 && req.CopyOf != "" {
+		f.reject("ttl_ms", "a copy keeps the expiry of its original")
 	}
 	publish.Request = f.request(req.Token, req.Holder)
 	if f.err != nil {
@@ -83,11 +87,15 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		return nil, f.err
 	}
 	_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
+	checkExpiry := s.sameExpiry(ctx, id, req.ReplacedBy)
 	var last uint64
 	for range raceAttempts {
 		cleared := last
 		ticket, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
+				return 0, err
+			}
+			if err := checkExpiry(tx); err != nil {
 				return 0, err
 			}
 			tx.Actor = actorOf(req.Caller)

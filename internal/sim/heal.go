@@ -19,7 +19,8 @@ const (
 	// lastingTables are the first letters of the rows that are kept for ever:
 	// the state, the holders and their boots, the fences, the forced starts, the
 	// epochs that have written a record, and the ranges of IDs that were issued.
-	lastingTables = "moifEOI"
+	// Usage stays too, for holders and abandoned uploads, and a recount must explain all of it.
+	lastingTables = "moifEOIuv"
 )
 
 // eventually waits until there is nothing to complain of. Its rounds grow, so
@@ -231,6 +232,9 @@ func (w *world) leftovers() string {
 			if !strings.Contains(lastingTables, key[:1]) {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
+		}
+		if problems := c.ledger.view(c.id).RecountUsage(); len(problems) > 0 {
+			return fmt.Sprintf("wrong counts: on shard %d, %s", c.id, problems[0])
 		}
 	}
 	return ""

@@ -124,6 +124,7 @@ func (n *node) start() (err error) {
 		Period: w.period(), Epoch: n.name, EndEpoch: n.stop,
 	})
 	n.Announce = n.owner.EnsureRecord
+	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
 		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.cluster}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},

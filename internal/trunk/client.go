@@ -41,6 +41,7 @@ var (
 type Client struct {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
+	api.TenantServiceClient
 	api.PeerServiceClient
 	url  string
 	http connect.HTTPClient
@@ -60,6 +61,7 @@ type Client struct {
 func NewClient(url string, httpClient connect.HTTPClient) *Client {
 	c := NewHostClient(url, httpClient)
 	c.AdminServiceClient = c.Admin()
+	c.TenantServiceClient = c.Tenants()
 	c.PeerServiceClient = api.NewPeerServiceClient(httpClient, url, noGzip)
 	return c
 }
@@ -72,6 +74,11 @@ func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
 // Admin returns a new client of the same node's AdminService.
 func (c *Client) Admin() api.AdminServiceClient {
 	return api.NewAdminServiceClient(c.http, c.url, noGzip)
+}
+
+// Tenants returns a new client of the same node's TenantService.
+func (c *Client) Tenants() api.TenantServiceClient {
+	return api.NewTenantServiceClient(c.http, c.url, noGzip)
 }
 
 var noGzip = connect.WithAcceptCompression("gzip", nil, nil)

@@ -195,8 +195,8 @@ export interface Denial {
   count: number;
 }
 
-/** Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
- * and the namespace that the volume has been writing to. */
+/** Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
+ * namespace that the volume has been writing to, and need name no snapshot. */
 export interface ExtendVolumeRequest {
   name: string;
   grant: string;
@@ -433,7 +433,8 @@ export interface ListApiKeysResponse {
   nextPageToken: string;
 }
 
-/** The calls that this node has denied, oldest first. Ask every node for the whole record. */
+/** The calls that this node has denied, oldest first. Ask every node for the whole record.
+ * A reply may stop early; ask again from just after its last time, until one is empty. */
 export interface ListDenialsRequest {
   sinceUnixMs: number;
 }
@@ -567,7 +568,7 @@ export interface OpenVolumeRequest {
   /** Where hosts need grants, give one of these two; see docs/grants.md.
    * it names the snapshot, so `snapshot` may be left out */
   grant: string;
-  /** an open volume whose chain has the snapshot, and whose terms this one inherits */
+  /** An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest. */
   forkOf: string;
 }
 

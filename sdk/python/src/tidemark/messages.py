@@ -197,8 +197,8 @@ class Denial:
 
 @dataclass(frozen=True, kw_only=True)
 class ExtendVolumeRequest:
-    """Gives a volume the terms of a new grant, for its next checkpoints. The grant names no snapshot,
-    and the namespace that the volume has been writing to."""
+    """Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
+    namespace that the volume has been writing to, and need name no snapshot."""
     name: str = ""
     grant: str = ""
 
@@ -468,7 +468,8 @@ class ListApiKeysResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class ListDenialsRequest:
-    """The calls that this node has denied, oldest first. Ask every node for the whole record."""
+    """The calls that this node has denied, oldest first. Ask every node for the whole record.
+    A reply may stop early; ask again from just after its last time, until one is empty."""
     since_unix_ms: int = 0
 
 
@@ -622,7 +623,7 @@ class OpenVolumeRequest:
     """Where hosts need grants, give one of these two; see docs/grants.md.
     it names the snapshot, so `snapshot` may be left out"""
     fork_of: str = ""
-    """an open volume whose chain has the snapshot, and whose terms this one inherits"""
+    """An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest."""
 
 
 @dataclass(frozen=True, kw_only=True)

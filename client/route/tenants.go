@@ -1,0 +1,49 @@
+package route
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/trunk"
+)
+
+var _ api.TenantServiceClient = (*Router)(nil)
+
+// tenant is admin for TenantService.
+func tenant[Req, Resp any](m func(api.TenantServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
+	return func(c *trunk.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Tenants(), ctx, req) }
+}
+
+// allShards is for a call that waits for every shard, and so says nothing about the node that has it.
+var allShards = target{shard: anyShard.shard, long: true}
+
+func (r *Router) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	return call(ctx, r, firstShard, tenant(api.TenantServiceClient.ListNamespaces), req)
+}
+
+func (r *Router) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
+	if req.GetFresh() {
+		return call(ctx, r, allShards, tenant(api.TenantServiceClient.GetNamespace), req)
+	}
+	return call(ctx, r, firstShard, tenant(api.TenantServiceClient.GetNamespace), req)
+}
+
+func (r *Router) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
+	return call(ctx, r, firstShard, tenant(api.TenantServiceClient.GetQuota), req)
+}
+
+func (r *Router) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.SetQuota), req)
+}
+
+func (r *Router) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.SetRetention), req)
+}
+
+func (r *Router) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest) (*api.PlanRetentionResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.PlanRetention), req)
+}
+
+func (r *Router) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
+	return call(ctx, r, shardOf(req.GetSnapshot()), tenant(api.TenantServiceClient.SetExpiry), req)
+}

@@ -1,0 +1,221 @@
+package tenants
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A policy is what an operator or a tenant has set for an account.
+type policy struct {
+	own limits
+	// rule is the version of the namespace's retention rule, or 0 if it has none.
+	rule uint64
+}
+
+func (p *policy) fields(c *codec) {
+	c.limits(&p.own)
+	c.unsigned(&p.rule)
+}
+
+// A balance is one shard's row for an account.
+type balance struct {
+	used Amounts
+	// counted is never more than shard 0 has set aside for this shard.
+	counted Amounts
+	// full has a bit for each resource whose total was at its limit when shard 0 last answered.
+	full   uint64
+	policy policy // a copy of shard 0's
+}
+
+func (b *balance) fields(c *codec) {
+	c.amounts(&b.used)
+	c.amounts(&b.counted)
+	c.unsigned(&b.full)
+	b.policy.fields(c)
+}
+
+func (v View) balance(a Account) (b balance) {
+	v.get(balanceKey(a), &b)
+	return b
+}
+
+// Used returns what an account uses on this shard.
+func (v View) Used(a Account) Amounts { return v.balance(a).used }
+
+// RuleVersion returns the version of a namespace's retention rule that this shard knows of, or 0.
+func (v View) RuleVersion(namespace string) uint64 {
+	return v.balance(Namespace(namespace)).policy.rule
+}
+
+// NamespacesWithRules looks at up to limit namespaces after one, and returns those that have
+// a retention rule. It also returns where to go on, or "" at the end.
+func (v View) NamespacesWithRules(after string, limit int) (found []string, next string) {
+	seen := 0
+	v.scanAccounts([]byte{TableBalances, namespacePrefix[0]}, Account(after), limit, func(name Account, key, value []byte) {
+		var b balance
+		v.decode(key, value, &b)
+		if b.policy.rule != 0 {
+			found = append(found, string(name))
+		}
+		seen++
+		if seen == limit {
+			next = string(name)
+		}
+	})
+	return found, next
+}
+
+// Charge adds to what an account uses. It never refuses: Admit comes first where a quota applies.
+func (tx Tx) Charge(a Account, change Amounts) {
+	before := tx.balance(a)
+	after := before
+	after.used = before.used.Plus(change)
+	store(tx, balanceKey(a), before, after)
+	tx.Changed.add(a, false)
+}
+
+// A Want is room that a request needs in an account.
+type Want struct {
+	Account Account
+	Amounts Amounts
+}
+
+// NeedRoom leaves a request undecided until shard 0 has been asked to reserve room for it.
+type NeedRoom struct {
+	Wants []Want
+}
+
+func (n *NeedRoom) Error() string {
+	return fmt.Sprintf("shard 0 must first agree that %v has room in its quota", n.Wants[0].Account)
+}
+
+// overshoot is the part of a limit that all shards together may use without asking: a tenth.
+const overshoot = 10
+
+// Admit returns nil if each of some accounts has room for a request. Otherwise it
+// returns *Exceeded or *NeedRoom. It changes nothing.
+func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
+	var wants []Want
+	for _, a := range accounts {
+		fits, err := tx.fits(a, asked)
+		if err != nil {
+			return err
+		}
+		if !fits {
+			wants = append(wants, Want{a, asked})
+		}
+	}
+	switch {
+	case len(wants) == 0:
+		return nil
+	case tx.Denied != nil:
+		return tx.Denied
+	}
+	return &NeedRoom{wants}
+}
+
+// fits reports whether this shard may grant a request without asking shard 0. It
+// returns an error if this shard's usage alone leaves no room for it.
+func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
+	b := tx.balance(a)
+	fits := true
+	for i, l := range inForce(a, b.policy.own, tx.balance(a.defaults()).policy.own) {
+		r := Resource(i)
+		if !l.binds() || asked[r] <= 0 {
+			continue
+		}
+		wanted := b.used[r] + asked[r]
+		if wanted > l.most {
+			return false, &Exceeded{Account: a, Resource: r, Limit: l.most, Asked: asked[r]}
+		}
+		var slack int64
+		if b.full&(1<<r) == 0 {
+			slack = l.most / int64(overshoot*max(tx.Shards, 1))
+		}
+		if !r.onlyOnShard0() && wanted > b.counted[r]+slack {
+			fits = false
+		}
+	}
+	return fits, nil
+}
+
+// LingerFor is how long an abandoned upload or a fenced holder goes on counting. It is as
+// long as an upload's URL works. Without it, adding and abandoning in a loop would have no limit.
+const LingerFor = time.Hour
+
+// lingering is usage whose cause has gone.
+type lingering struct {
+	amounts Amounts
+	account string
+}
+
+func (l *lingering) fields(c *codec) {
+	c.amounts(&l.amounts)
+	c.rest(&l.account)
+}
+
+// Linger takes amounts off an account after LingerFor.
+func (tx Tx) Linger(a Account, amounts Amounts) {
+	// A horizon that lags may catch up at any moment. The lag is capped because the clock may be wild.
+	life := LingerFor.Milliseconds()
+	ends := tx.Horizon + life + min(max(tx.Lag, 0), life)
+	key := binary.BigEndian.AppendUint64(serialKey(partLingering, uint64(ends)), tx.writes.NewSerial())
+	store(tx, key, lingering{}, lingering{amounts: amounts, account: string(a)})
+}
+
+// endLingering ends up to limit of those that are due, and reports whether there may be more.
+func (tx Tx) endLingering(limit int) (more bool) {
+	var keys [][]byte
+	var due []lingering
+	tx.Rows.Scan(part(partLingering), serialKey(partLingering, uint64(tx.Horizon)), limit, func(key, value []byte) {
+		var l lingering
+		tx.decode(key, value, &l)
+		keys = append(keys, slices.Clone(key))
+		due = append(due, l)
+	})
+	for i, l := range due {
+		tx.writes.Delete(keys[i])
+		tx.Charge(Account(l.account), l.amounts.Negated())
+	}
+	return len(due) == limit
+}
+
+// Changed remembers which balances have changed since they were last collected for a
+// report. It is not stored, because each epoch begins by reporting all of them.
+type Changed struct {
+	inOrder []Account
+	// mustSend has each account of the list. Its value is true if the account's share on
+	// shard 0 may be wrong, even if the balance uses just what is counted.
+	mustSend map[Account]bool
+}
+
+func (c *Changed) add(a Account, mustSend bool) {
+	already, listed := c.mustSend[a]
+	if listed && (already || !mustSend) {
+		return
+	}
+	if c.mustSend == nil {
+		c.mustSend = map[Account]bool{}
+	}
+	c.mustSend[a] = mustSend
+	if !listed {
+		c.inOrder = append(c.inOrder, a)
+	}
+}
+
+// moveTo empties the list into another.
+func (c *Changed) moveTo(other *Changed) {
+	for _, a := range c.inOrder {
+		other.add(a, c.mustSend[a])
+	}
+	*c = Changed{}
+}
+
+func (c *Changed) dropFirst(n int) {
+	for _, a := range c.inOrder[:n] {
+		delete(c.mustSend, a)
+	}
+	c.inOrder = c.inOrder[n:]
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/chore"
+	"github.com/tidemark/tidemark/internal/quota"
+	"github.com/tidemark/tidemark/internal/retention"
+	"github.com/tidemark/tidemark/internal/server"
+)
+
+// serveTenants gives a shard its quotas and its retention, and starts their work.
+func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *server.Local, log *slog.Logger) {
+	local.Accountant = quota.New(local.Arbiter, n.router.Peers())
+	local.Reserver = local.Accountant
+	local.HostOf = n.hostOf
+	local.Retention = &retention.Worker{
+		Shard: local.ID, Arbiter: local.Arbiter, Cluster: n.router.Peers(), Now: n.router.Clocks().Now,
+		Sizes: retention.DefaultSizes, Rest: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,
+	}
+	group.Go(func() error {
+		local.Accountant.Run(ctx, log)
+		return nil
+	})
+	group.Go(func() error {
+		local.Retention.Run(ctx)
+		return nil
+	})
+}
+
+// openHostList gives the node its copy of the holders' hosts, and returns the work that this needs.
+func (n *node) openHostList() []chore.Chore {
+	if n.guard != nil {
+		n.hosts = n.guard.HostList()
+		return nil
+	}
+	hosts, follow := access.NewHostList(n.router.Catalog())
+	n.hosts = hosts
+	return []chore.Chore{follow}
+}
+
+// hostOf returns the host that a holder's open uploads count against. A checkpoint must not
+// wait for shard 0, so a holder that this node cannot look up counts as a host of its own.
+func (n *node) hostOf(ctx context.Context, holder uint32) string {
+	if host, known := n.hosts.Known(holder); known {
+		return host
+	}
+	const patience = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	host, err := n.hosts.Of(ctx, holder)
+	if err != nil {
+		return fmt.Sprintf("(holder %d)", holder)
+	}
+	return host
+}

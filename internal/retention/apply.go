@@ -1,0 +1,148 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// batchesAtOnce is how many batches of due snapshots share one check of the rule and of the newer ones.
+const batchesAtOnce = 4
+
+// errRuleChanged ends a pass. It is no failure, since the next pass has the new rule.
+var errRuleChanged = errors.New("the rule has changed")
+
+// Apply makes one pass over a namespace, and deletes what its rule no longer keeps, given
+// a time that has certainly passed. It does what it can while some shards are down, and
+// then returns an error.
+func Apply(ctx context.Context, cluster Cluster, sizes Sizes, namespace string, now int64) error {
+	p := &pass{cluster: cluster, sizes: sizes, namespace: namespace}
+	state, err := p.readRule(ctx)
+	if err != nil || state.Rule == nil {
+		return err
+	}
+	p.version = state.Version
+	l := listing{
+		cluster: cluster, sizes: sizes, namespace: namespace, labels: state.Rule.Labels, shards: state.Shards,
+		rule: state.Rule, now: min(now, state.NowUnixMs),
+	}
+	if err := l.run(ctx, p); err != nil && !errors.Is(err, errRuleChanged) {
+		return err
+	}
+	return p.failure
+}
+
+// A pass is the visitor that deletes.
+type pass struct {
+	cluster   Cluster
+	sizes     Sizes
+	namespace string
+	version   uint64
+
+	due     []*api.Snapshot
+	failure error // the first that the pass has gone on after
+}
+
+func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error) {
+	state, err := call(ctx, p.cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: p.namespace})
+	if err != nil {
+		return nil, fmt.Errorf("asking shard 0 for the rule: %v", err)
+	}
+	if state.Paused != "" { // it may have forgotten that the rule was changed
+		return nil, fmt.Errorf("on shard 0, %s", state.Paused)
+	}
+	return state, nil
+}
+
+func (p *pass) begin() { p.due = nil }
+
+func (p *pass) shardFailed(err error) error {
+	p.goOnAfter(err)
+	return nil
+}
+
+func (p *pass) goOnAfter(err error) { p.failure = cmp.Or(p.failure, err) }
+
+func (p *pass) visit(ctx context.Context, selector *Selector, _ *api.Snapshot, due []*api.Snapshot) error {
+	p.due = append(p.due, due...)
+	if len(p.due) < batchesAtOnce*p.sizes.Batch {
+		return nil
+	}
+	return p.flush(ctx, selector)
+}
+
+// flush deletes the snapshots that are due. The listing may be minutes old by now, so it
+// first asks again about the rule, and about the newer snapshots that made them due.
+func (p *pass) flush(ctx context.Context, selector *Selector) error {
+	due := p.due
+	p.due = nil
+	if len(due) == 0 {
+		return nil
+	}
+	state, err := p.readRule(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Version != p.version {
+		return errRuleChanged
+	}
+	kept := p.checkNewer(ctx, selector, due)
+	isLost := func(g Generation) bool {
+		return !slices.ContainsFunc(g, func(s *api.Snapshot) bool { return kept[s.Id] })
+	}
+	doomed := map[string]bool{}
+	for _, s := range due {
+		if !slices.ContainsFunc(selector.Newer(s), isLost) {
+			doomed[s.Id] = true
+		}
+	}
+	p.inBatches(doomed, func(shard uint32, batch []string) error {
+		_, err := call(ctx, p.cluster.DeleteDue, &api.DeleteDueRequest{Shard: shard, Snapshots: batch, Namespace: p.namespace, RuleVersion: p.version})
+		return err
+	})
+	return ctx.Err()
+}
+
+// checkNewer returns those of the newer snapshots that can still be restored.
+func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Snapshot) (kept map[string]bool) {
+	newer := map[string]bool{}
+	for _, s := range due {
+		for _, generation := range selector.Newer(s) {
+			for _, n := range generation {
+				newer[n.Id] = true
+			}
+		}
+	}
+	kept = map[string]bool{}
+	p.inBatches(newer, func(shard uint32, batch []string) error {
+		reply, err := call(ctx, p.cluster.CheckKept, &api.CheckKeptRequest{Shard: shard, Snapshots: batch})
+		for _, id := range reply.GetKept() {
+			kept[id] = true
+		}
+		return err
+	})
+	return kept
+}
+
+// inBatches hands snapshots to their shards. After a failure it goes on with the next shard.
+func (p *pass) inBatches(snapshots map[string]bool, send func(shard uint32, batch []string) error) {
+	byShard := map[ids.Shard][]string{}
+	for _, id := range slices.Sorted(maps.Keys(snapshots)) {
+		shard, _ := ids.ShardOf(id) // a shard has listed it
+		byShard[shard] = append(byShard[shard], id)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		for batch := range slices.Chunk(byShard[shard], p.sizes.Batch) {
+			if err := send(uint32(shard), batch); err != nil {
+				p.goOnAfter(fmt.Errorf("shard %d: %v", shard, err))
+				break
+			}
+		}
+	}
+}

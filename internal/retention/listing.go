@@ -1,0 +1,137 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A Cluster is the calls that retention makes to shards.
+type Cluster interface {
+	ReadRetention(context.Context, *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error)
+	ListShardSnapshots(context.Context, *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error)
+	CheckKept(context.Context, *api.CheckKeptRequest) (*api.CheckKeptResponse, error)
+	DeleteDue(context.Context, *api.DeleteDueRequest) (*api.DeleteDueResponse, error)
+	ClearSnapshots(context.Context, *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error)
+}
+
+// Sizes bound retention's steps. Tests make them small.
+type Sizes struct {
+	Page   int // snapshots in a page of a listing
+	Batch  int // snapshots in a decision
+	Memory int // bytes for the newest snapshots of a namespace
+}
+
+// DefaultSizes keep a decision to about a millisecond.
+var DefaultSizes = Sizes{Page: 1000, Batch: 128, Memory: 128 << 20}
+
+const callTimeout = 30 * time.Second
+
+func call[Req, Reply any](ctx context.Context, method func(context.Context, *Req) (*Reply, error), req *Req) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method(ctx, req)
+}
+
+// A listing shows a namespace's snapshots to a rule.
+type listing struct {
+	cluster   Cluster
+	sizes     Sizes
+	namespace string
+	labels    map[string]string // only snapshots that have these are listed
+	shards    []uint32
+	rule      *api.RetentionRule // nil selects nothing
+	now       int64
+}
+
+// A visitor takes the results of a listing.
+type visitor interface {
+	// begin comes first, and comes again if the listing has to start over.
+	begin()
+	// visit is told of each snapshot once, and of those that it has made due.
+	visit(ctx context.Context, selector *Selector, listed *api.Snapshot, due []*api.Snapshot) error
+	// flush comes before a selector is thrown away.
+	flush(ctx context.Context, selector *Selector) error
+	// shardFailed returns nil to go on without the rest of a shard.
+	shardFailed(err error) error
+}
+
+var errTooMany = errors.New("the snapshots that the rule keeps do not fit in memory")
+
+// run lists the namespace. If the newest snapshots of all values of the rule's label do not
+// fit in memory, it divides the values into parts, and lists the namespace once for each.
+func (l *listing) run(ctx context.Context, v visitor) error {
+	const mostParts = 4096
+	seed := maphash.MakeSeed()
+	for parts := uint64(1); ; parts *= 4 {
+		v.begin()
+		var err error
+		for part := uint64(0); part < parts && err == nil; part++ {
+			err = l.runPart(ctx, v, func(s *api.Snapshot) bool {
+				return parts == 1 || maphash.String(seed, s.Labels[l.rule.PerLabel])%parts == part
+			})
+		}
+		if !errors.Is(err, errTooMany) || l.rule.PerLabel == "" || parts == mostParts {
+			return err
+		}
+	}
+}
+
+func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snapshot) bool) error {
+	selector := NewSelector(l.rule, l.now)
+	memory := 0
+	take := func(s *api.Snapshot) error {
+		if !inPart(s) {
+			return nil
+		}
+		// A snapshot with an expiry of its own is left to that. It cannot stand in for
+		// older ones either, because it is about to go.
+		if l.rule == nil || s.ExpiresUnixMs != 0 {
+			return v.visit(ctx, selector, s, nil)
+		}
+		due, forgotten := selector.Add(s)
+		memory += weight(s)
+		for _, f := range forgotten {
+			memory -= weight(f)
+		}
+		if memory > l.sizes.Memory {
+			return errTooMany
+		}
+		return v.visit(ctx, selector, s, due)
+	}
+	for _, shard := range l.shards {
+		if err := l.listShard(ctx, v, shard, take); err != nil {
+			return err
+		}
+	}
+	return v.flush(ctx, selector)
+}
+
+// weight is about how much memory a snapshot takes.
+func weight(s *api.Snapshot) int { return 512 + 64*len(s.Labels) + proto.Size(s) }
+
+func (l *listing) listShard(ctx context.Context, v visitor, shard uint32, take func(*api.Snapshot) error) error {
+	for token := ""; ; {
+		page, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{Shard: shard, Request: &api.ListSnapshotsRequest{
+			Namespace: l.namespace, Labels: l.labels, WithMissing: true, PageSize: int32(l.sizes.Page), PageToken: token,
+		}})
+		if err != nil {
+			return v.shardFailed(fmt.Errorf("listing shard %d: %v", shard, err))
+		}
+		for _, s := range page.Snapshots {
+			if err := take(s); err != nil {
+				return err
+			}
+		}
+		token = page.NextPageToken
+		if token == "" {
+			return nil
+		}
+	}
+}

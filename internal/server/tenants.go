@@ -1,0 +1,173 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/retention"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+const (
+	// syncTimeout bounds the wait for one shard to report its usage and copy the policies.
+	syncTimeout = 5 * time.Second
+	// A dry run lists a whole namespace. It answers after planTimeout with what it has,
+	// which is before the server would give up on the reply.
+	planTimeout = 45 * time.Second
+	maxPlans    = 4
+)
+
+func (c calls) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	return via((*Local).ListNamespaces, (*peer).ListNamespaces).on(ctx, c, 0, req)
+}
+
+func (c calls) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
+	if req.Fresh && !c.relayed(ctx) {
+		if _, err := c.syncShards(ctx); err != nil {
+			return nil, api.Errorf(api.Unavailable, "the usage has yet to come from %v", err)
+		}
+	}
+	return via((*Local).GetNamespace, (*peer).GetNamespace).on(ctx, c, 0, req)
+}
+
+func (c calls) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
+	return via((*Local).GetQuota, (*peer).GetQuota).on(ctx, c, 0, req)
+}
+
+func (c calls) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
+	reply, err := via((*Local).SetQuota, (*peer).SetQuota).on(ctx, c, 0, req)
+	if err != nil || c.relayed(ctx) {
+		return reply, err
+	}
+	reply.PendingShards, err = c.syncShards(ctx)
+	if err != nil && len(reply.PendingShards) == 0 {
+		return nil, api.Errorf(api.Unavailable, "the quota is recorded, and has yet to reach %v", err)
+	}
+	return reply, nil
+}
+
+// SetRetention replies only once no shard will delete under the earlier rule.
+func (c calls) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
+	reply, err := via((*Local).SetRetention, (*peer).SetRetention).on(ctx, c, 0, req)
+	if err != nil || c.relayed(ctx) {
+		return reply, err
+	}
+	if _, err := c.syncShards(ctx); err != nil {
+		return nil, api.Errorf(api.Unavailable, "the rule is recorded, and has yet to reach %v", err)
+	}
+	return reply, nil
+}
+
+// syncShards has every shard report to shard 0. It returns those that have not, and the first reason.
+func (r *Router) syncShards(ctx context.Context) (pending []uint32, err error) {
+	shards, err := r.countShards(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the shards, which shard 0 has not counted: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	failures := make([]error, shards)
+	var group errgroup.Group
+	for id := range shards {
+		group.Go(func() error {
+			_, failures[id] = r.Peers().SyncUsage(ctx, &api.SyncUsageRequest{Shard: id})
+			if failures[id] != nil {
+				return fmt.Errorf("shard %d: %v", id, failures[id])
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	for id, failure := range failures {
+		if failure != nil {
+			pending = append(pending, uint32(id))
+		}
+	}
+	return pending, err
+}
+
+func (c calls) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest) (*api.PlanRetentionResponse, error) {
+	if err := shard.CheckRule(req.Rule); err != nil {
+		return nil, err
+	}
+	running := c.plans.Add(1)
+	defer c.plans.Add(-1)
+	if running > maxPlans {
+		return nil, api.Errorf(api.Overloaded, "this node is busy with other dry runs; back off and retry")
+	}
+	shards, err := c.countShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := c.Clocks().Now(ctx)
+	if err != nil {
+		return nil, shard.Explain(err)
+	}
+	question := retention.Question{Request: req, Shards: int(shards), Now: now, Until: time.Now().Add(planTimeout)}
+	reply, err := retention.Plan(ctx, c.Peers(), retention.DefaultSizes, question)
+	return reply, shard.Explain(err)
+}
+
+func (c calls) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
+	return via((*Local).SetExpiry, (*peer).SetExpiry).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
+// The calls between shards.
+
+func (c calls) ReportUsage(ctx context.Context, req *api.UsageReport) (*api.UsageReply, error) {
+	return via((*Local).ReportUsage, (*peer).ReportUsage).on(ctx, c, 0, req)
+}
+
+func (c calls) SyncUsage(ctx context.Context, req *api.SyncUsageRequest) (*api.SyncUsageResponse, error) {
+	return via((*Local).SyncUsage, (*peer).SyncUsage).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
+	return via((*Local).ReadRetention, (*peer).ReadRetention).on(ctx, c, 0, req)
+}
+
+func (c calls) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+	return via((*Local).CheckKept, (*peer).CheckKept).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
+	return via((*Local).DeleteDue, (*peer).DeleteDue).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
+	return via((*Local).ClearSnapshots, (*peer).ClearSnapshots).on(ctx, c, 0, req)
+}
+
+func (c calls) ReadClock(context.Context, *api.ReadClockRequest) (*api.ReadClockResponse, error) {
+	return &api.ReadClockResponse{NowUnixMs: c.Clock.Wall().UnixMilli()}, nil
+}
+
+// Clocks returns the way for retention to tell the time.
+func (r *Router) Clocks() retention.Clocks {
+	return retention.Clocks{
+		Self:  r.config.URL,
+		Own:   func() int64 { return r.Clock.Wall().UnixMilli() },
+		Nodes: r.engine.Nodes,
+		Remote: func(ctx context.Context, url string) (int64, error) {
+			reply, err := r.peer(url).ReadClock(ctx, &api.ReadClockRequest{})
+			return reply.GetNowUnixMs(), err
+		},
+	}
+}
+
+// SyncUsage waits for the shard's next whole report.
+func (l *Local) SyncUsage(ctx context.Context, _ *api.SyncUsageRequest) (*api.SyncUsageResponse, error) {
+	return &api.SyncUsageResponse{}, l.Accountant.Sync(ctx)
+}
+
+// CheckKept vouches for nothing while the store will not send one of the shard's layers, as in ListShardSnapshots.
+func (l *Local) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+	if len(l.Scrubber.Problems()) > 0 {
+		return nil, api.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable", l.ID)
+	}
+	return l.Shard.CheckKept(ctx, req)
+}

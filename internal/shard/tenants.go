@@ -1,0 +1,188 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/grants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Reserver gets room in quotas from shard 0.
+type Reserver interface {
+	// Reserve asks for room, and then calls use while the room is still reserved. If there
+	// was none, use is told why.
+	Reserve(ctx context.Context, wants []tenants.Want, use func(denied *tenants.Exceeded)) error
+}
+
+// decideWithinQuota is decideInTurn for a request that a quota may refuse. Most need no room
+// from shard 0, and take one decision.
+func decideWithinQuota[T any](ctx context.Context, s *Shard, tenant string, f func(*catalog.Tx) (T, error)) (T, error) {
+	const attempts = 4 // more than one only if other requests take the room first
+	result, err := decideInTurn(ctx, s, tenant, f)
+	for range attempts {
+		need, undecided := errors.AsType[*tenants.NeedRoom](err)
+		if !undecided || s.Reserver == nil {
+			break
+		}
+		failure := s.Reserver.Reserve(ctx, need.Wants, func(denied *tenants.Exceeded) {
+			// It has had its turn, and other tenants' reservations wait for this decision.
+			result, err = decide(ctx, s, func(tx *catalog.Tx) (T, error) {
+				tx.NoRoom = denied
+				return f(tx)
+			})
+		})
+		if failure != nil {
+			// Shard 0's own reason must not pass for the request's.
+			return result, api.Errorf(api.Unavailable, "%v: %v", need, failure)
+		}
+	}
+	return result, err
+}
+
+// setPayer charges new layers to the namespace that was authorised, which a request under a grant need not name.
+func (s *Shard) setPayer(ctx context.Context, add *catalog.Add, permit grants.Permit) {
+	add.Payer.Namespace = cmp.Or(permit.Namespace, add.Payer.Namespace)
+	if s.HostOf != nil {
+		add.Payer.Host = s.HostOf(ctx, add.Holder.Number)
+	}
+}
+
+// The rest of this file runs on shard 0.
+
+// ReportUsage takes a shard's report into the ledger.
+func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.UsageReply, error) {
+	if err := checkListable(report.Shard); err != nil {
+		return nil, err
+	}
+	for _, account := range report.Accounts {
+		s.Arbiter.Committed().Usage().PrepareRecord(ids.Shard(report.Shard), tenants.Account(account.Account))
+	}
+	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.UsageReply, error) {
+		return tx.Tenants().Record(report, tenants.ReportPage)
+	})
+}
+
+// decideInBackground is decide for work that must not delay grants.
+func decideInBackground[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
+		if err := tx.State.Serving(); err != nil {
+			return none, err
+		}
+		return f(tx)
+	})
+}
+
+// GetNamespace describes a namespace.
+func (s *Shard) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
+	f := newForm("get")
+	namespace := f.namespace(req.Namespace)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.GetNamespaceResponse, error) {
+		return &api.GetNamespaceResponse{Namespace: view.Usage().Namespace(namespace)}, nil
+	})
+}
+
+// ListNamespaces lists namespaces. A page token is the last one that it looked at.
+func (s *Shard) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	f := newForm("list")
+	prefix := f.text("prefix", req.Prefix, 0, maxName)
+	after := f.text("page_token", req.PageToken, 0, maxName)
+	size := f.pageSize(req.PageSize)
+	var chosen []string
+	for _, name := range req.Namespaces {
+		if name := f.namespace(name); name > after && strings.HasPrefix(name, prefix) {
+			chosen = append(chosen, name)
+		}
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	slices.Sort(chosen)
+	chosen = slices.Compact(chosen)
+	return look(ctx, s, func(view catalog.Committed) (*api.ListNamespacesResponse, error) {
+		reply := &api.ListNamespacesResponse{}
+		if len(req.Namespaces) == 0 {
+			reply.Namespaces, reply.NextPageToken = view.Usage().Namespaces(prefix, after, size)
+			return reply, nil
+		}
+		if len(chosen) > size {
+			chosen = chosen[:size]
+			reply.NextPageToken = chosen[size-1]
+		}
+		for _, name := range chosen {
+			reply.Namespaces = append(reply.Namespaces, view.Usage().Namespace(name))
+		}
+		return reply, nil
+	})
+}
+
+func (f *form) account(scope *api.QuotaScope) (a tenants.Account) {
+	switch _, isHost := scope.GetScope().(*api.QuotaScope_Host); {
+	case scope.GetNamespaceDefault():
+		a = tenants.NamespaceDefault
+	case scope.GetHostDefault():
+		a = tenants.HostDefault
+	case isHost && strings.Contains(scope.GetHost(), "/"):
+		f.reject("scope.host", "name the machine without a slash; its parts share its quota")
+	case isHost:
+		a = tenants.Host(f.text("scope.host", scope.GetHost(), 1, maxName))
+	default:
+		if _, isNamespace := scope.GetScope().(*api.QuotaScope_Namespace); !isNamespace {
+			f.reject("scope", "name a namespace or a host, or one of the two defaults")
+		}
+		a = tenants.Namespace(f.namespace(scope.GetNamespace()))
+	}
+	f.see(string(a))
+	return a
+}
+
+// GetQuota describes the limits of a namespace or a host, or the defaults.
+func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
+	f := newForm("get")
+	account := f.account(req.Scope)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.GetQuotaResponse, error) {
+		return view.Usage().Quota(account), nil
+	})
+}
+
+// SetQuota records a quota. The other shards hear of it with their next report.
+func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
+	f := newForm("quota")
+	account := f.account(req.Scope)
+	if err := tenants.CheckQuota(account, req.Quota); err != nil {
+		f.reject("quota", "%v", err)
+	}
+	f.message(req.Quota)
+	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, func(tx tenants.Tx) { tx.SetQuota(account, req.Quota) })
+}
+
+// SetRetention records a namespace's rule. The other shards hear of it with their next report.
+func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
+	f := newForm("retention")
+	namespace := f.namespace(req.Namespace)
+	f.rule(req.Rule)
+	encoded := f.message(req.Rule)
+	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, func(tx tenants.Tx) { tx.SetRule(namespace, encoded) })
+}
+
+func (s *Shard) changePolicy(ctx context.Context, f *form, token string, change func(tenants.Tx)) error {
+	request := f.fingerprint(token)
+	if f.err != nil {
+		return f.err
+	}
+	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, tx.ChangePolicy(request, change) })
+	return err
+}
