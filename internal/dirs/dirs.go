@@ -59,3 +59,17 @@ func LockSoon(path, rival string) (*os.File, error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// Make makes a directory and its parents so that they outlast a power cut.
+func Make(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := Make(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(dir))
+}

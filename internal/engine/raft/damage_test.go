@@ -9,14 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lni/dragonboat/v4/raftio"
-	pb "github.com/lni/dragonboat/v4/raftpb"
-	sm "github.com/lni/dragonboat/v4/statemachine"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
-	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -35,6 +32,15 @@ func flipBit(path string) error {
 		data[len(data)/2] ^= 4
 	}
 	return errors.Join(err, os.WriteFile(path, data, 0o644))
+}
+
+func flipFirstBit(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data[0] ^= 4
+	return os.WriteFile(path, data, 0o644)
 }
 
 func cutInHalf(path string) error {
@@ -64,8 +70,7 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 		pattern string
 		harm    func(string) error
 	}{
-		{"tandb/node-*/*.log", flipBit}, {"tandb/node-*/*.log", cutInHalf}, {"tandb/node-*/*.index", flipBit},
-		{"tandb/node-*/MANIFEST*", flipBit}, {"tandb/node-*/CURRENT", flipBit}, {"tandb", os.RemoveAll},
+		{"log/*.log", flipBit}, {"log/*.log", cutInHalf}, {"log/*.log", os.Remove}, {"log/*.log", flipFirstBit}, {"log", os.RemoveAll},
 		{"rows/*.sst", flipBit}, {"rows/*.sst", os.Remove}, {"rows/MANIFEST*", flipBit}, {"rows", os.RemoveAll},
 	}
 	c, value := newCluster(t, 3, len(damages), 3), noise(100<<10)
@@ -135,27 +140,18 @@ func TestACertainLossWaitsForTheOperator(t *testing.T) {
 	b.wantStalled("was committed")
 }
 
-// It runs alone. A panic has every replica in the process check its workers, which
-// would restart one that another test has hung on purpose.
-func TestAPanicInDragonboatStopsOnlyItsReplica(t *testing.T) {
+func TestAPanicInRaftStopsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
 	c.start(c.nodes...)
 	c.settle(3)
 	leader := c.write(0, "k", "before")
 	n := c.others(leader)[0]
 	victim, bystander := n.engine.Load().running(0), n.engine.Load().running(1)
-	forger := wire.New(wire.Options{
-		Path: raftPath + "0", Header: leader.engine.Load().self.Header(), Allow: func(*pb.Message) bool { return true },
-		Leader: func() (id, term uint64) { return 0, 0 },
-	})
-	defer forger.Close()
-	link, err := forger.GetConnection(t.Context(), n.url)
-	c.must(err)
 	c.eventually(func() error {
-		c.must(link.SendMessageBatch(pb.MessageBatch{DeploymentId: 1, BinVer: raftio.TransportBinVersion, Requests: []pb.Message{
-			{Type: pb.Heartbeat, ShardID: 1, From: leader.hosted(0).ID, To: victim.id, Term: n.hosted(0).Term, Commit: 1 << 40},
-		}}))
-		if err := victim.fuse.Err(); err == nil || !strings.Contains(err.Error(), "invalid commitTo") {
+		forged := &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(leader.hosted(0).ID), To: &victim.id, Term: new(n.hosted(0).Term), Commit: new(uint64(1 << 40))}
+		leader.engine.Load().network.send(n.url, 0, forged)
+		if err := victim.fuse.Err(); err == nil || !strings.Contains(err.Error(), "is out of range") {
 			return fmt.Errorf("the fuse says %v", err)
 		}
 		return nil
@@ -190,11 +186,11 @@ func TestReplicasThatDifferAreTrouble(t *testing.T) {
 	c.isolate(raftPath, n)
 	r := n.engine.Load().running(0)
 	c.write(0, "z", "right")
-	machine, index := r.rows.Machine(0, 0), r.rows.Applied()
-	results, err := machine.Update([]sm.Entry{{Index: index + 1, Cmd: rows.Begin(1, 1)}})
+	index := r.rows.Applied()
+	result, err := r.rows.Apply(index+1, rows.Begin(1, 1))
 	c.must(err)
-	guard := engine.Guard{Epoch: uint64(results[0].Result.Data[7])}
-	_, err = machine.Update([]sm.Entry{{Index: index + 2, Cmd: rows.AppendCommit(nil, guard, put("zz", "wrong"))}})
+	guard := engine.Guard{Epoch: uint64(result.Data[7])}
+	_, err = r.rows.Apply(index+2, rows.AppendCommit(nil, guard, put("zz", "wrong")))
 	c.must(err)
 	c.isolate("")
 	wantTrouble(true)

@@ -1,23 +1,20 @@
 package raft
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
 )
 
-// A leader gives a sign of life at least every 60 ms, even while it waits for its disk
-// (package wire). journal/failure-detector.md has the reasons for these values.
+// A leader gives a sign of life at every beat, whatever its disk does.
+// journal/failure-detector.md has the reasons for these values.
 const (
 	// A follower suspects its leader after twice the longest silence that has lately
 	// ended well, within these bounds. So a busy machine gets more time.
-	shortestSilence = 300 * time.Millisecond
+	shortestSilence = 150 * time.Millisecond
 	longestSilence  = 600 * time.Millisecond
 	silenceMemory   = 30 * time.Second
 
-	// It stands within this long of that, so that two followers seldom do at once.
-	standJitter = 15 * time.Millisecond
 	// A pre-vote is repeated after this long, and then less and less often.
 	firstPreVoteRetry = 75 * time.Millisecond
 	// An election gets between this long and twice as long, for two syncs and a round trip.
@@ -27,13 +24,10 @@ const (
 	ownPause = 30 * time.Millisecond
 )
 
-// A detector decides when a follower asks for pre-votes. Dragonboat's own clock
-// would have to tick five times as often to be as quick, and could not adapt. It
-// stays as a fallback. A mistake here costs little, because a leader is deposed only
-// if a majority suspects it.
+// A detector decides when a follower asks for pre-votes. Raft's own clock would have to
+// tick for every shard, and could not adapt. A mistake here costs little, because a
+// leader is deposed only if a majority suspects it.
 type detector struct {
-	changed chan struct{} // wakes watchLeader
-
 	mu           sync.Mutex
 	leader, term uint64
 	lastSign     time.Time
@@ -47,7 +41,7 @@ type detector struct {
 }
 
 func newDetector(now time.Time, term uint64) *detector {
-	return &detector{changed: make(chan struct{}, 1), lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
+	return &detector{lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
 }
 
 // heard notes a sign of life from a leader.
@@ -78,7 +72,6 @@ func (d *detector) hangUp(replica uint64) {
 	defer d.mu.Unlock()
 	if replica == d.leader && replica != 0 {
 		d.hungUp = true
-		wake(d.changed)
 	}
 }
 
@@ -121,46 +114,4 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 	d.notBefore = now.Add(d.retry)
 	d.retry = min(2*d.retry, electionPatience)
 	return 0
-}
-
-// connectionEnded saves the wait for a timeout when the leader's process has died. It
-// calls back first, because a proxy or a firewall can end connections too.
-func (r *replica) connectionEnded(from uint64) {
-	if leader, _ := r.follows(); leader == from && r.transport.Refuses(r.k.members().Voters[from]) {
-		r.detector.hangUp(from)
-	}
-}
-
-// watchLeader has the replica stand for election whenever the detector says so.
-func (r *replica) watchLeader(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	due := time.Now()
-	for {
-		select {
-		case <-timer.C:
-		case <-r.detector.changed:
-			time.Sleep(rand.N(standJitter))
-		case <-ctx.Done():
-			return
-		}
-		now := time.Now()
-		if now.Sub(due) > ownPause {
-			r.detector.postpone(now.Add(ownPause))
-		}
-		wait := shortestSilence
-		status := r.log.Status()
-		if id, term := r.follows(); id == r.id {
-			r.detector.postpone(now.Add(electionPatience))
-			r.detector.untilStanding(now, term)
-		} else if !status.Learner && !status.BelowFloor {
-			wait = r.detector.untilStanding(now, status.Term)
-		}
-		if wait == 0 {
-			r.transport.Tick(r.k.group(), r.id, 2*electionTicks, uint64(now.Sub(r.started)/raftTick))
-		}
-		wait += rand.N(standJitter)
-		due = now.Add(wait)
-		timer.Reset(wait)
-	}
 }

@@ -17,7 +17,7 @@ func standsAfter(d *detector, now time.Time, ownTerm uint64) (waited time.Durati
 }
 
 func TestTheDetectorsTimeoutFollowsRecentSilences(t *testing.T) {
-	const pulse = 80 * time.Millisecond
+	const pulse = 40 * time.Millisecond
 	now := time.Now()
 	d := newDetector(now, 7)
 	for _, step := range []struct {

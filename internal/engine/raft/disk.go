@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,19 +15,22 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // The engine's directory holds:
 //
 //	members                    the member lists that the node has heard of
-//	shard-3/replica-2/tandb    a replica's log
+//	wal                        the last seconds of all replicas' logs; empty after a clean stop
+//	shard-3/replica-2/log      a replica's log
 //	shard-3/replica-2/rows     and its rows
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a damaged or removed replica, until the shard has a leader
 //	shard-3/given-up-7-912     a replica from before a forced start, by the end of its log
 const (
+	walDir      = "wal"
 	shardDir    = "shard-%d"
 	replicaDir  = "replica-%d"
 	differsFile = "differs"
@@ -35,8 +39,9 @@ const (
 )
 
 // findReplicas gives each shard on disk a keeper, before the node can be asked
-// what it holds.
+// what it holds, and opens the write-ahead log for them.
 func (e *Engine) findReplicas() error {
+	var streams []string
 	shards, err := numbered(e.opts.Dir, shardDir)
 	if err != nil {
 		return err
@@ -46,9 +51,11 @@ func (e *Engine) findReplicas() error {
 		if err != nil {
 			return err
 		}
-		e.addKeeper(ids.Shard(shard), slices.Max(append(replicas, 0)))
+		k := e.addKeeper(ids.Shard(shard), slices.Max(append(replicas, 0)))
+		streams = append(streams, raftlog.StreamDir(k.replicaDir(k.id)))
 	}
-	return nil
+	e.wal, err = wal.Open(wal.Options{Dir: filepath.Join(e.opts.Dir, walDir), Streams: streams, Log: e.opts.Log})
+	return err
 }
 
 // numbered returns the numbers of the entries of dir that fit a format.
@@ -61,20 +68,6 @@ func numbered(dir, format string) (numbers []uint64, err error) {
 		}
 	}
 	return numbers, err
-}
-
-// makeDir makes a directory and its parents so that they outlast a power cut.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := makeDir(filepath.Dir(dir)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return dirs.Sync(filepath.Dir(dir))
 }
 
 // A disk is one replica's open files.
@@ -94,22 +87,23 @@ func (k *keeper) openDisk(id uint64) (*disk, error) {
 	if err != nil {
 		return d, err
 	}
-	if err := makeDir(dir); err != nil {
+	if err := dirs.Make(dir); err != nil {
 		return d, err
 	}
-	d.log, err = fuse.Get(d.fuse, func() (*raftlog.Log, error) {
-		return raftlog.Open(raftlog.Options{
-			Dir: dir, Group: k.group(), ID: id, Mark: d.mark, Fuse: d.fuse, Log: k.log,
-			Flush: func() error { return d.rows.Flush() },
-			Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
-		})
-	})
-	if err != nil {
-		return d, err
-	}
-	d.rows, err = fuse.Get(d.fuse, func() (*rows.Rows, error) {
+	// Even beside damaged rows, the log can say how far the shard had committed.
+	applied := uint64(math.MaxUint64)
+	var rowsErr error
+	d.rows, rowsErr = fuse.Get(d.fuse, func() (*rows.Rows, error) {
 		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Fuse: d.fuse, Log: k.log})
 	})
+	if rowsErr == nil {
+		applied = d.rows.Applied()
+	}
+	d.log, err = raftlog.Open(raftlog.Options{
+		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Mark: d.mark, Fuse: d.fuse, Log: k.log,
+		Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
+	})
+	err = errors.Join(rowsErr, err)
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
 	}
@@ -153,7 +147,7 @@ func (d *disk) close() error {
 func passing(err error) bool {
 	return slices.ContainsFunc([]error{
 		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
-		raftlog.ErrBelowFloor,
+		wal.ErrWrite,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -173,12 +167,24 @@ func diskSpace(dir string) (free, total uint64, err error) {
 	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), err
 }
 
+func reserveOf(total uint64) uint64 { return min(total/10, 1<<30) }
+
+// spareBytes returns how much can be written before the disk is low on space.
+func (e *Engine) spareBytes() uint64 {
+	free, total, err := e.tuning.space(e.opts.Dir)
+	if err != nil {
+		return math.MaxUint64 // whoever writes will meet the same trouble
+	}
+	return free - min(free, reserveOf(total))
+}
+
 func (e *Engine) measureRoom() {
 	free, total, err := e.tuning.space(e.opts.Dir)
 	if err != nil {
 		return // the replicas will meet the same trouble
 	}
-	room, reserve := int32(ample), min(total/10, 1<<30)
+	room := int32(ample)
+	reserve := reserveOf(total)
 	if free < reserve/4 || free < reserve && e.room.Load() == exhausted {
 		room = exhausted
 	} else if free < reserve {

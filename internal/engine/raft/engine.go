@@ -1,9 +1,9 @@
-// Package raft is the built-in engine: each shard is a Raft group on
-// Dragonboat, with its log in Tan and its rows in Pebble. Package cluster makes
-// the decisions, and docs/replication.md explains them.
+// Package raft is the built-in engine: each shard is a group of etcd's Raft, with its
+// rows in Pebble. Package cluster makes the decisions, and docs/replication.md explains them.
 //
-// Each replica has a NodeHost and a directory to itself, so it can fail, wait
-// at the start gate and be rebuilt while the node's others go on.
+// A node's replicas share one write-ahead log, one timer, and the connections to each other
+// node. Each has a directory to itself, so it can fail, wait at the start gate and be
+// rebuilt while the others go on.
 package raft
 
 import (
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +30,9 @@ import (
 	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/wal"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -69,6 +73,15 @@ var defaults = tuning{
 	marksUnder:  marks.DefaultBase(),
 }
 
+func (t tuning) checkpoint() raftlog.Size {
+	return raftlog.Size{Bytes: t.checkpointBytes, Entries: t.checkpointEntries}
+}
+
+// segment is the unit in which a log is dropped, and in which a leader reads it for a follower that lags.
+func (t tuning) segment() raftlog.Size {
+	return raftlog.Size{Bytes: min(t.checkpointBytes, 4<<20), Entries: min(t.checkpointEntries, 4096)}
+}
+
 // tick is how often the slow work is looked at. No commit waits for it.
 const tick = 100 * time.Millisecond
 
@@ -79,10 +92,13 @@ type Engine struct {
 	self     gossip.Caller
 	lock     *os.File
 	marks    *marks.Dir
+	wal      *wal.WAL
+	network  *network
 	opened   time.Time
 	peers    *gossip.Peers
 	cache    *pebble.Cache
 	rebuilds *rate.Limiter
+	intake   intake
 	strain   strain
 	room     atomic.Int32
 	stopping atomic.Bool
@@ -92,8 +108,10 @@ type Engine struct {
 	lastFailing atomic.Pointer[time.Time]
 	elected     [ids.MaxShards]atomic.Pointer[newLeader]
 
+	// keepers is replaced and never changed, because every message looks at it.
+	keepers atomic.Pointer[map[ids.Shard]*keeper]
+
 	mu      sync.Mutex
-	keepers map[ids.Shard]*keeper
 	fitness cluster.Fitness
 	speed   cluster.Speed
 }
@@ -110,7 +128,7 @@ func Open(opts Options) (*Engine, error) {
 }
 
 func open(opts Options, tuning tuning) (*Engine, error) {
-	if err := makeDir(opts.Dir); err != nil {
+	if err := dirs.Make(opts.Dir); err != nil {
 		return nil, err
 	}
 	lock, err := dirs.Lock(opts.Dir, "another node")
@@ -119,11 +137,13 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	e := &Engine{
-		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), keepers: map[ids.Shard]*keeper{},
+		opts: opts, tuning: tuning, lock: lock, opened: time.Now(),
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
+	e.keepers.Store(&map[ids.Shard]*keeper{})
 	e.openMarks()
+	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
 	e.peers, err = gossip.Open(gossip.Options{
 		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
 		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, Log: opts.Log,
@@ -159,6 +179,7 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { e.peers.Run(ctx) })
 	workers.Go(func() { e.measureSpeed(ctx) })
+	workers.Go(func() { e.beat(ctx) })
 	started := map[ids.Shard]bool{}
 	watched := time.Now()
 	for ctx.Err() == nil {
@@ -171,18 +192,18 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 				e.addKeeper(shard, 0)
 			}
 		}
-		e.mu.Lock()
-		for shard, k := range e.keepers {
+		for shard, k := range *e.keepers.Load() {
 			if !started[shard] {
 				started[shard] = true
 				workers.Go(func() { k.run(ctx, lead) })
 			}
 		}
-		e.mu.Unlock()
 		pause(ctx, changed)
 	}
 	e.stopped.Store(true)
+	e.network.end()
 	workers.Wait()
+	e.wal.Close()
 	return errors.Join(e.marks.Close(), e.lock.Close())
 }
 
@@ -196,19 +217,27 @@ func pause(ctx context.Context, news <-chan struct{}) {
 }
 
 // addKeeper makes sure that a shard has a keeper. id is the replica on disk, or 0.
-func (e *Engine) addKeeper(shard ids.Shard, id uint64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.keepers[shard] == nil {
-		e.keepers[shard] = newKeeper(e, shard, id)
+// Only Open and Run call it.
+func (e *Engine) addKeeper(shard ids.Shard, id uint64) *keeper {
+	if e.keeper(shard) == nil {
+		keepers := maps.Clone(*e.keepers.Load())
+		keepers[shard] = newKeeper(e, shard, id)
+		e.keepers.Store(&keepers)
 	}
+	return e.keeper(shard)
 }
 
 // keeper returns nil if the node has never had a replica of the shard.
-func (e *Engine) keeper(shard ids.Shard) *keeper {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.keepers[shard]
+func (e *Engine) keeper(shard ids.Shard) *keeper { return (*e.keepers.Load())[shard] }
+
+// replicas returns those that are past the gate.
+func (e *Engine) replicas() (running []*replica) {
+	for _, k := range *e.keepers.Load() {
+		if r := k.phase.Load().replica; r != nil {
+			running = append(running, r)
+		}
+	}
+	return running
 }
 
 // running returns the node's replica of a shard if it is past the gate, or nil.
@@ -226,10 +255,10 @@ func (e *Engine) report() cluster.Report {
 		OutdatedMarks: e.marks.Outdated(),
 	}
 	e.mu.Lock()
-	defer e.mu.Unlock()
 	report.Fitness = e.fitness
 	report.Speed = e.speed
-	for shard, k := range e.keepers {
+	e.mu.Unlock()
+	for shard, k := range *e.keepers.Load() {
 		if status := k.status(); status.ID != 0 {
 			report.Hosted[shard] = status
 		}

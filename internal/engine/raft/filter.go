@@ -5,14 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "github.com/lni/dragonboat/v4/raftpb"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/delay"
-	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
-// allow sees each message, in or out. Raft expects to lose any, so dropping one
+// allow sees each message, in or out, under the replica's lock. Raft expects to lose any, so dropping one
 // is always safe.
 //
 // It enforces the floor: the replica neither hears nor sends a request for
@@ -20,84 +19,66 @@ import (
 // nothing to a removed replica, which a muster counts on. The rest only saves
 // time or space (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
-	if m.To != r.id && r.k.members().Removed(m.To) {
+	incoming := m.GetTo() == r.id
+	if !incoming && r.k.members().Removed(m.GetTo()) {
 		return false
 	}
-	switch m.Type {
-	case pb.RequestVote, pb.RequestPreVote:
-		return r.allowCandidate(m)
-	case pb.Propose:
-		return false // a deposed arbiter's Begin would end its successor's epoch
-	case wire.Pulse:
-		r.noteLeader(m)
-		return m.From == r.id // Dragonboat has no use for it
-	case pb.Replicate:
-		r.noteLeader(m)
-		r.leaderCommit.Store(m.Commit)
-		if m.From == r.id && len(m.Entries) > 0 {
-			r.progress(m.To).acks.Start(m.Entries[len(m.Entries)-1].Index, time.Now())
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return r.allowCandidate(m, incoming)
+	case pb.MsgTimeoutNow:
+		return !incoming || !r.log.Status().BelowFloor
+	case pb.MsgApp:
+		entries := m.GetEntries()
+		if incoming {
+			r.detector.heard(time.Now(), m.GetFrom(), m.GetTerm())
+			r.leaderCommit.Store(m.GetCommit())
+			return len(entries) == 0 || !r.backlog.full.Load()
 		}
-		return m.From == r.id || len(m.Entries) == 0 || !r.backlog.full.Load()
-	case pb.Heartbeat:
-		r.noteLeader(m)
-		r.heardLeader.Store(true)
-	case pb.ReplicateResp:
-		if m.To == r.id && !m.Reject && m.LogIndex > 0 {
-			p := r.progress(m.From)
-			p.acked.Store(m.LogIndex)
-			p.acks.Done(m.LogIndex, time.Now())
+		if len(entries) > 0 {
+			r.progress(m.GetTo()).acks.Start(entries[len(entries)-1].GetIndex(), time.Now())
 		}
-	case pb.HeartbeatResp:
-		// A follower that was away answers seconds of heartbeats at once, and for
-		// each answer the leader would read it the same part of the log again.
-		if m.To == r.id {
-			p := r.progress(m.From)
-			if p.silence() < raftTick/4 {
-				return false
-			}
-			p.answered.Store(new(time.Now()))
+	case pb.MsgAppResp:
+		if incoming && !m.GetReject() && m.GetIndex() > 0 {
+			now := time.Now()
+			p := r.progress(m.GetFrom())
+			p.answered.Store(&now)
+			p.acked.Store(m.GetIndex())
+			p.acks.Done(m.GetIndex(), now)
 		}
+	case pb.MsgHeartbeatResp:
+		return false // the next pulse says the same
 	}
 	return true
-}
-
-func (r *replica) noteLeader(m *pb.Message) {
-	if m.To == r.id {
-		r.detector.heard(time.Now(), m.From, m.Term)
-	}
 }
 
 // allowCandidate sees each request for a vote or a pre-vote.
-func (r *replica) allowCandidate(m *pb.Message) bool {
-	c := candidacy{m.From, cluster.Position{Term: m.LogTerm, Index: m.LogIndex}, time.Now()}
+func (r *replica) allowCandidate(m *pb.Message, incoming bool) bool {
+	c := candidacy{m.GetFrom(), cluster.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, time.Now()}
 	if c.log.Before(r.log.Floor()) {
 		return false
 	}
-	if m.From == r.id {
-		if m.Type == pb.RequestPreVote {
-			r.stood.Store(new(c))
-		}
+	if m.GetType() == pb.MsgVote {
+		return true // a majority suspects the leader, or it is handing over
+	}
+	if !incoming {
+		r.stood = &c
 		return true
 	}
-	if m.Type == pb.RequestPreVote && r.stood.Load().beats(c) {
+	if leader, _ := r.follows(); leader == r.id || !r.detector.suspects(c.at) {
 		return false
 	}
-	if leader, _ := r.follows(); leader == r.id || !r.detector.suspects(c.at) {
-		return true // and Dragonboat ignores it while it has a leader
+	if r.stood.beats(c) || c.log.Before(r.log.Status().Log) {
+		r.stand() // the rival suspects the leader now, which it may not have done when it was last asked
+		return !r.stood.beats(c)
 	}
-	// Dragonboat would stay loyal to the silent leader for its own, longer timeout.
-	// It makes an exception for a candidate that names itself here.
-	m.Hint = m.From
-	if !c.log.Before(r.log.Status().Log) {
-		r.detector.postpone(c.at.Add(firstPreVoteRetry))
-	}
+	r.detector.postpone(c.at.Add(firstPreVoteRetry))
 	return true
 }
 
-// A progress is what a leader last heard from a follower. Dragonboat knows it
-// too, but does not tell.
+// A progress is what a leader last heard from a follower.
 type progress struct {
-	answered atomic.Pointer[time.Time] // a heartbeat
+	answered atomic.Pointer[time.Time]
 	acked    atomic.Uint64
 	acks     delay.Stopwatch
 }

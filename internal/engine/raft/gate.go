@@ -220,10 +220,6 @@ func (r *replica) vouch(asker, resign uint64) (voucher, error) {
 	if _, err := s.do(barrier); err != nil {
 		return voucher{}, err
 	}
-	// A follower would have forwarded the entry, to be committed in a later term.
-	if !s.current() {
-		return voucher{}, errNotLeading
-	}
 	return voucher{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
 }
 

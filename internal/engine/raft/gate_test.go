@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/lni/dragonboat/v4/raftpb"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -177,7 +177,7 @@ func TestForgottenVotesWithFiveReplicas(t *testing.T) {
 	if term := forgetful.hosted(0).Term; term <= candidate.Term {
 		t.Errorf("it started in term %d, and may have voted in %d", term, candidate.Term)
 	}
-	request := pb.Message{Type: pb.RequestVote, To: forgetful.hosted(0).ID, Term: candidate.Term + 1000, LogTerm: candidate.Log.Term, LogIndex: candidate.Log.Index}
+	request := pb.Message{Type: pb.MsgVote.Enum(), To: new(forgetful.hosted(0).ID), Term: new(candidate.Term + 1000), LogTerm: &candidate.Log.Term, Index: &candidate.Log.Index}
 	if forgetful.engine.Load().running(0).allow(&request) {
 		t.Error("it would hear a candidate from before its restart")
 	}
@@ -194,7 +194,7 @@ func TestARemovedReplicaGetsNoAnswer(t *testing.T) {
 	n, gone := c.nodes[0], c.nodes[2]
 	e, id := n.engine.Load(), gone.hosted(0).ID
 	members := e.peers.Members()[0]
-	answered := func(id uint64) bool { return e.running(0).allow(&pb.Message{Type: pb.RequestVoteResp, To: id}) }
+	answered := func(id uint64) bool { return e.running(0).allow(&pb.Message{Type: pb.MsgVoteResp.Enum(), To: &id}) }
 	if !answered(id) || !answered(members.NextID()) {
 		t.Error("a member gets no answer, or one that has joined since the last news")
 	}
@@ -254,15 +254,17 @@ func TestAnOldDiskDoesNotElectItself(t *testing.T) {
 	c.isolate(raftPath, n)
 	n.start()
 	n.awaitState(cluster.Running)
-	old := n.hosted(0).Log
-	c.eventually(func() error {
-		if status := n.hosted(0); old.Before(status.Log) {
-			t.Fatalf("it has written entries of its own: %+v", status)
-		} else if status.State == cluster.Running {
-			return errors.New("it has not stood for election")
+	old := n.hosted(0)
+	// It is given the time of many elections, and is asked to stand as well.
+	r := n.engine.Load().running(0)
+	for range 30 {
+		time.Sleep(tick)
+		r.drive(r.stand)
+		r.receive(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &old.ID, Term: &old.Term})
+		if status := n.hosted(0); old.Log.Before(status.Log) || old.Term < status.Term {
+			t.Fatalf("it has elected itself: %+v", status)
 		}
-		return nil
-	})
+	}
 	c.isolate("")
 	n.awaitRow("k", "acknowledged")
 }

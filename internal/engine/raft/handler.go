@@ -15,12 +15,16 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// All but statusPath end in a shard's number.
 const (
-	statusPath = "/cluster/status"
-	raftPath   = "/cluster/raft/"
-	vouchPath  = "/cluster/vouch/"
-	forcePath  = "/cluster/force/"
+	statusPath   = "/cluster/status"
+	raftPath     = "/cluster/raft/"
+	messagesPath = raftPath + "messages"
+	pulsesPath   = raftPath + "pulses"
+
+	// These end in a shard's number.
+	rebuildPath = raftPath + "rebuild/"
+	vouchPath   = "/cluster/vouch/"
+	forcePath   = "/cluster/force/"
 )
 
 // Status is what a node tells an operator.
@@ -36,9 +40,9 @@ func (e *Engine) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+gossip.Path, e.peers)
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
-	mux.HandleFunc("GET "+raftPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
-		r.transport.ServeHTTP(w, req)
-	}))
+	mux.HandleFunc("GET "+messagesPath, e.serveMessages)
+	mux.HandleFunc("GET "+pulsesPath, e.servePulses)
+	mux.HandleFunc("GET "+rebuildPath+"{shard}", e.withReplica((*replica).serveRebuild))
 	mux.HandleFunc("POST "+vouchPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
 		asker, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
 		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // nor is a term

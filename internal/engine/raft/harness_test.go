@@ -48,7 +48,7 @@ type testNode struct {
 	url, dir string
 	memory   string // the tmpfs of its present boot
 	engine   atomic.Pointer[Engine]
-	free     atomic.Uint64 // of a disk of 1,000 bytes
+	free     atomic.Uint64 // MiB, of a disk of 1,000
 	stopRun  func()
 
 	mu    sync.Mutex
@@ -142,7 +142,7 @@ func (n *testNode) options() Options {
 
 func (n *testNode) start() {
 	c, tuning := n.c, n.c.tuning
-	tuning.space = func(string) (uint64, uint64, error) { return n.free.Load(), 1000, nil }
+	tuning.space = func(string) (uint64, uint64, error) { return n.free.Load() << 20, 1000 << 20, nil }
 	if n.memory == "" || !c.keepMarks {
 		n.reboot()
 	}

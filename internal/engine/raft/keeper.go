@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -47,7 +48,7 @@ type phase struct {
 }
 
 // stopped reports whether the replica does not run, or runs and is stuck on its disk.
-func (p *phase) stopped() bool { return p.state != cluster.Running || p.replica.hang.hung.Load() }
+func (p *phase) stopped() bool { return p.state != cluster.Running || p.replica.hang.hung() }
 
 // errRestart ends a replica's run although nothing is wrong with its data.
 var errRestart = errors.New("the replica has to stop")
@@ -57,9 +58,6 @@ func newKeeper(e *Engine, shard ids.Shard, id uint64) *keeper {
 	k.phase.Store(&phase{id: id, state: cluster.Opening})
 	return k
 }
-
-// group is the shard's number in Dragonboat, which has no 0.
-func (k *keeper) group() uint64 { return uint64(k.shard) + 1 }
 
 func (k *keeper) dir(name string) string {
 	return filepath.Join(k.e.opts.Dir, fmt.Sprintf(shardDir, k.shard), name)
@@ -200,13 +198,13 @@ func (k *keeper) live(ctx context.Context, lead engine.Lead, since time.Time) er
 			return err
 		}
 	}
-	r, err := k.start(d, pass)
+	r, err := k.start(ctx, d, pass)
 	if err != nil {
 		return err
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
-	err = r.run(ctx, lead, since)
+	err = r.run(lead, since)
 	if err != nil && !errors.Is(err, errRestart) && !passing(err) {
 		// The cause may be a leader that remembers more than the log has, and the gate cures that.
 		return errors.Join(err, d.mark.Erase())
@@ -239,7 +237,10 @@ func (k *keeper) setAside(last cluster.Position) error {
 	if err := os.Rename(k.replicaDir(k.id), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	k.damage, k.failedAt, k.hasAside = nil, time.Time{}, true
+	k.e.wal.Forget(raftlog.StreamDir(k.replicaDir(k.id)))
+	k.damage = nil
+	k.failedAt = time.Time{}
+	k.hasAside = true
 	return nil
 }
 

@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -89,10 +90,13 @@ func TestTheLogIsBounded(t *testing.T) {
 	n := c.write(0, "first", "v")
 	c.eventually(func() error {
 		c.write(0, "k", value)
-		log, err := n.engine.Load().running(0).host.GetLogReader(1)
+		first, err := n.engine.Load().running(0).log.FirstIndex()
 		c.must(err)
-		if first, last := log.GetRange(); first < 20 {
-			return fmt.Errorf("the log has the entries from %d to %d", first, last)
+		if first < 20 {
+			return fmt.Errorf("the log has the entries from %d on", first)
+		}
+		if oldest, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "*", "log", "0000000000000000.log")); len(oldest) > 0 {
+			return fmt.Errorf("%s is still there", oldest)
 		}
 		return nil
 	})
@@ -213,7 +217,7 @@ func TestTheLeaderDiesAsARemovalCommits(t *testing.T) {
 				changed := e.peers.Changed()
 				if members := e.peers.Members()[0]; members.Version > 0 && members.At(leaving.url) == 0 {
 					if r := e.running(0); r != nil && r.leading.Load() != nil {
-						first.Do(func() { r.transport.Cut(); cut <- n })
+						first.Do(func() { r.stopRaft(); cut <- n })
 						return
 					}
 				}

@@ -1,9 +1,8 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/cluster"
@@ -14,10 +13,7 @@ import (
 // runs, so that their leaders replace them and the operator hears why. It is called
 // by Run and not by the keepers, since a keeper may be stuck on its disk.
 func (e *Engine) watchReplicas(elapsed time.Duration) {
-	e.mu.Lock()
-	keepers := slices.Collect(maps.Values(e.keepers))
-	e.mu.Unlock()
-	for _, k := range keepers {
+	for _, k := range *e.keepers.Load() {
 		k.countStoppedTime(elapsed)
 		k.reportFailure()
 	}
@@ -53,7 +49,7 @@ func (k *keeper) whyStopped(now *phase) string {
 	failure := k.failure.Load()
 	switch {
 	case now.state == cluster.Running:
-		return "it has stopped, because " + errHung.Error()
+		return fmt.Sprint("it has stopped, because ", *cmp.Or(now.replica.hang.cause.Load(), &errHung))
 	case k.e.room.Load() == exhausted:
 		return "it has stopped, because its node's disk is full; free some space"
 	case now.why == "" && failure != nil:
@@ -66,8 +62,8 @@ func (k *keeper) reportFailure() {
 	key := fmt.Sprint("replica of shard ", k.shard)
 	now := k.phase.Load()
 	failure := k.failure.Load()
-	if now.replica != nil && now.replica.hang.hung.Load() {
-		failure = &errHung
+	if now.replica != nil && now.replica.hang.hung() {
+		failure = cmp.Or(now.replica.hang.cause.Load(), failure)
 		k.failure.Store(failure) // it may never get as far as closing its files
 	}
 	if failure == nil || !now.stopped() {

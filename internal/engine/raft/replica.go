@@ -3,32 +3,14 @@ package raft
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/lni/dragonboat/v4"
-	"github.com/lni/dragonboat/v4/config"
-	"github.com/lni/dragonboat/v4/raftio"
-	"github.com/lni/vfs"
-
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
-	"github.com/tidemark/tidemark/internal/engine/raft/wire"
-)
-
-// Dragonboat's clock is slow, because each tick costs an idle node CPU. A leader that
-// hears no majority steps down after 0.5 to 1 s. It is the detector that notices a
-// dead leader, and much sooner.
-const (
-	raftTick       = 100 * time.Millisecond
-	heartbeatTicks = 1
-	electionTicks  = 5
 )
 
 // A replica is ready to lead or to be promoted once it has been within
@@ -41,19 +23,17 @@ const (
 // A replica is one that is past the gate and runs.
 type replica struct {
 	*disk
-	k         *keeper
-	id        uint64
-	host      *dragonboat.NodeHost
-	user      dragonboat.INodeUser
-	transport *wire.Transport
-	detector  *detector
-	started   time.Time
+	consensus
+	k        *keeper
+	id       uint64
+	detector *detector
+	ctx      context.Context // ends with its run
+	cancel   context.CancelFunc
 
-	leader       atomic.Pointer[raftio.LeaderInfo]
+	leader       atomic.Pointer[leadership]
 	leaderCommit atomic.Uint64
-	heardLeader  atomic.Bool // since run last looked
-	followers    sync.Map    // replica ID → *progress
-	stood        atomic.Pointer[candidacy]
+	heardLeader  atomic.Bool   // since run last looked
+	followers    sync.Map      // replica ID → *progress
 	installing   atomic.Int32  // rebuilds
 	rebuildFrom  atomic.Uint64 // the end of the log when the last one began, plus one
 	ready        atomic.Bool
@@ -62,6 +42,7 @@ type replica struct {
 	welcomed     atomic.Uint64 // the last replica that it let in; IDs only grow
 	elected      chan struct{} // wakes follow
 	nudged       chan struct{} // wakes run
+	committed    chan struct{} // wakes apply
 
 	audit     audit
 	retention retention
@@ -69,89 +50,28 @@ type replica struct {
 	changes   leaderChanges
 	backlog   backlog
 	hang      hang
-	lastFault error // inside Dragonboat, in any replica, when tend last looked
 }
 
-func (k *keeper) start(d *disk, pass cluster.Pass) (*replica, error) {
+func (k *keeper) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
 	if err := d.log.Admit(pass); err != nil {
 		return nil, err
 	}
-	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1)}
+	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1), committed: make(chan struct{}, 1)}
+	r.retention.due = make(chan struct{}, 1)
 	if err := r.audit.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
 		return nil, fmt.Errorf("reading which replicas differ: %w", err)
 	}
-	r.leader.Store(new(raftio.LeaderInfo))
-	r.started = time.Now()
-	r.retention.noteFlush(r.started, d.log.NeedsRows(), 0)
-	r.lastFault = fuse.LastFault()
-	r.detector = newDetector(r.started, d.log.Status().Term)
-	r.transport = wire.New(wire.Options{
-		Path: fmt.Sprint(raftPath, k.shard), Header: k.e.self.Header(), TLS: k.e.opts.Credential.ClientTLS(), Fuse: d.fuse, Log: k.log,
-		Allow: r.allow, HangUp: r.connectionEnded, Leader: r.follows, Export: r.export, Install: r.install,
-	})
-	var err error
-	if r.host, err = fuse.Get(d.fuse, r.newHost); err != nil {
+	r.detector = newDetector(time.Now(), d.log.Status().Term)
+	if err := r.startRaft(); err != nil {
 		return nil, err
 	}
-	r.user, err = fuse.Get(d.fuse, func() (dragonboat.INodeUser, error) {
-		err := r.host.StartOnDiskReplica(nil, true, d.rows.Machine, config.Config{
-			ShardID: k.group(), ReplicaID: r.id, IsNonVoting: d.log.StartsAsLearner(),
-			ElectionRTT: electionTicks, HeartbeatRTT: heartbeatTicks, PreVote: true, CheckQuorum: true,
-			OrderedConfigChange: true,
-			CompactionOverhead:  math.MaxUint64, // only checkpoint shortens the log
-		})
-		if err != nil {
-			return nil, err
-		}
-		return r.host.GetNodeUser(k.group())
-	})
-	if err != nil {
-		return nil, errors.Join(err, r.stop())
-	}
+	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r, nil
 }
 
-func (r *replica) newHost() (*dragonboat.NodeHost, error) {
-	return dragonboat.NewNodeHost(config.NodeHostConfig{
-		NodeHostDir: "/host", RaftAddress: r.k.e.self.URL, RTTMillisecond: uint64(raftTick.Milliseconds()),
-		MaxSendQueueSize: 128 << 20, MaxReceiveQueueSize: 256 << 20,
-		RaftEventListener: r,
-		Expert: config.ExpertConfig{
-			// Its own files are empty snapshots and a note of the machine's name.
-			// In memory they cannot rot, or tie the data to that name.
-			FS:           vfs.NewMem(),
-			LogDBFactory: r.log.Factory(), TransportFactory: r.transport,
-			Engine: config.EngineConfig{ExecShards: 1, CommitShards: 1, ApplyShards: 1, SnapshotShards: 2, CloseShards: 1},
-		},
-	})
-}
-
-func (r *replica) stop() error {
-	r.transport.Cut()
-	return r.fuse.Finish(func() error {
-		r.host.Close()
-		return nil
-	})
-}
-
-// LeaderUpdated implements raftio.IRaftEventListener.
-func (r *replica) LeaderUpdated(info raftio.LeaderInfo) {
-	if info.LeaderID != 0 {
-		r.changes.note(time.Now(), info.Term)
-	}
-	r.leader.Store(&info)
-	r.log.Leads.Store(info.LeaderID == r.id)
-	var news *newLeader
-	if url := r.k.members().Voters[info.LeaderID]; url != "" && info.LeaderID != r.id {
-		news = &newLeader{url, time.Now()}
-	}
-	r.k.e.elected[r.k.shard].Store(news)
-	wake(r.elected)
-}
-
 func (r *replica) follows() (id, term uint64) {
-	info := r.leader.Load()
-	return info.LeaderID, info.Term
+	now := r.leader.Load()
+	return now.id, now.term
 }
 
 func (r *replica) nudge() { wake(r.nudged) }
@@ -168,7 +88,7 @@ func (r *replica) describe(status *cluster.Replica) {
 		status.Leads, status.Term, status.Settled = true, s.term, time.Since(s.began) > warmUp
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
-	status.Ready = r.ready.Load() && !r.hang.hung.Load()
+	status.Ready = r.ready.Load() && !r.hang.hung()
 	status.Load = int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {
 		status.Digest = digests[len(digests)-1].Digest
@@ -176,17 +96,27 @@ func (r *replica) describe(status *cluster.Replica) {
 }
 
 // run does the replica's slow work until it must stop, and stops it.
-func (r *replica) run(ctx context.Context, lead engine.Lead, since time.Time) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (r *replica) run(lead engine.Lead, since time.Time) error {
 	var workers sync.WaitGroup
-	workers.Go(func() { r.follow(ctx, lead) })
-	workers.Go(func() { r.watchLeader(ctx) })
-	err := r.tend(ctx, since)
-	cancel()
-	r.transport.Cut()
-	workers.Wait()
+	// These may be halted with the rows, and are then left behind.
+	onRows := func(work func() error) {
+		workers.Go(func() {
+			if err := r.fuse.Do(work); err != nil {
+				r.fuse.Blow(err)
+			}
+		})
+	}
+	flushed := r.rows.Applied()
+	onRows(func() error { return r.keepLog(r.ctx, flushed) })
+	onRows(func() error { return r.apply(r.ctx.Done()) })
+	workers.Go(func() { r.follow(r.ctx, lead) })
+	r.drive(func() { wake(r.committed) }) // begins the replay
+	err := r.tend(r.ctx, since)
+	r.stopRaft()
+	r.cancel()
 	r.k.enter(phase{state: cluster.Opening})
-	return cmp.Or(err, r.stop())
+	workers.Wait()
+	return cmp.Or(err, r.fuse.Err())
 }
 
 func (r *replica) tend(ctx context.Context, since time.Time) error {
@@ -219,10 +149,6 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		}
 		r.meter.note(now, r.log.Written(), r.ready.Load())
 		r.backlog.note(r.log.Status(), r.log.Written(), r.rows.Applied(), 2*r.k.e.tuning.checkpointBytes)
-		if fault := fuse.LastFault(); fault != r.lastFault {
-			r.lastFault = fault
-			go r.checkWorkers(ctx, fault)
-		}
 		// The log that set the floor may have been lost since. The replica then goes
 		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {
@@ -233,14 +159,15 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		// The leader may have died before it said that a removal is committed, while the
 		// removed replica has heard and is gone. An election would still need its vote.
 		if members := view.Members[r.k.shard]; now.Sub(heard) > 2*tick && r.log.Awaits(members) {
-			r.transport.Committed(r.k.group(), r.id, members.Version)
+			r.assumeCommitted(members)
 		}
 		r.k.dropAside()
 		r.audit.compare(view, r)
 		if err := r.audit.remember(); err != nil {
 			r.k.log.Warn("cannot save which replicas differ", "error", err)
 		}
-		r.checkpoint(view.CatchingUp(r.k.shard))
+		r.retention.catchingUp.Store(view.CatchingUp(r.k.shard))
+		wake(r.retention.due)
 		steward.work(view)
 	}
 }
@@ -257,8 +184,8 @@ func (r *replica) lags(view cluster.View) bool {
 	return rebuilding || min(r.rows.Applied(), end)+readyLag < committed
 }
 
-// leadsIn returns the term in which the replica leads, or 0. A leader whose disk
-// hangs hears of its successor only by gossip.
+// leadsIn returns the term in which the replica leads, or 0. A leader may hear of its
+// successor by gossip first.
 func (r *replica) leadsIn() uint64 {
 	id, term := r.follows()
 	if _, highest := r.k.e.peers.View().Leader(r.k.shard); id != r.id || term < highest {

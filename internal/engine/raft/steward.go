@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lni/dragonboat/v4"
-
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
@@ -18,12 +17,12 @@ const (
 	settle = time.Second
 	// A leader has warmed up after this long, and a busy cluster may move the next.
 	warmUp = 3 * time.Second
-	// A handover that fails holds up commits for an election timeout, so one
+	// A handover that fails holds up commits for transferPatience, so one
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
 	unfitRetry   = 3 * time.Second
 	resignRetry  = time.Second
-	// An heir has answered a heartbeat this recently. Gossip takes seconds to
+	// An heir has answered this recently. Gossip takes seconds to
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
 	heirHeard = 250 * time.Millisecond
 
@@ -55,6 +54,9 @@ func (st *steward) work(view cluster.View) {
 		return
 	}
 	if stopping {
+		return
+	}
+	if st.k.e.wal.WriteTakes() > diskPatience && st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "its disk hangs") {
 		return
 	}
 	if st.k.shard == 0 {
@@ -99,8 +101,8 @@ func (st *steward) handOver(s *shard, to string, retry time.Duration, why string
 		return false
 	}
 	st.handedOver = time.Now()
-	err := st.host.RequestLeaderTransfer(st.k.group(), id)
-	st.k.log.Info("handing over the lead", "to", to, "why", why, "kib_per_s", st.meter.rate.Load()>>10, "error", err)
+	st.transfer(id)
+	st.k.log.Info("handing over the lead", "to", to, "why", why, "kib_per_s", st.meter.rate.Load()>>10)
 	return true
 }
 
@@ -108,23 +110,20 @@ func (st *steward) handOver(s *shard, to string, retry time.Duration, why string
 func (st *steward) change(s *shard, version uint64, c cluster.Change) {
 	ctx, cancel := context.WithTimeout(s.ctx, changePatience)
 	defer cancel()
-	var err error
-	switch c.Action {
-	case cluster.Add:
-		err = st.host.SyncRequestAddNonVoting(ctx, st.k.group(), c.ID, c.URL, version)
-	case cluster.Remove:
-		err = st.host.SyncRequestDeleteReplica(ctx, st.k.group(), c.ID, version)
-	case cluster.Promote:
-		// Commits wait for this one. Then any log with a write that counted on the
-		// new voter also knows that it is one, and the start gate will ask it.
+	// Commits wait for a promotion. Then any log with a write that counted on the
+	// new voter also knows that it is one, and the start gate will ask it.
+	if c.Action == cluster.Promote {
 		s.order.Lock()
-		err = st.host.SyncRequestAddReplica(ctx, st.k.group(), c.ID, c.URL, version)
-		if err != nil && !errors.Is(err, dragonboat.ErrShardNotReady) {
-			s.end() // it may yet commit, and the next Begin waits for that
-		}
-		s.order.Unlock()
+		defer s.order.Unlock()
 		// Until a dead voter is removed, each commit needs all the others.
 		st.planned = time.Time{}
+	}
+	_, err := s.propose(raftlog.ChangeEntry(version, c))(ctx.Done())
+	if err != nil && c.Action == cluster.Promote && !errors.Is(err, errHandingOver) {
+		s.end() // it may yet commit, and the next Begin waits for that
+	}
+	if err == nil && st.log.Members().Version == version {
+		err = errors.New("another change was under way")
 	}
 	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
 }

@@ -1,8 +1,8 @@
 // Package fuse confines a failure to the replica that had it.
 //
-// Dragonboat, Tan and Pebble answer a bad or full disk by ending the process,
-// from goroutines of their own, where nothing can recover. So the files, logs and
-// loggers that a replica hands to them never return such an error. They blow the
+// Pebble answers a bad or full disk by ending the process, from goroutines of its
+// own, where nothing can recover. So the files and the logger that a replica hands
+// to it never return such an error. They blow the
 // replica's fuse and halt that one goroutine for good, so that it never acts on
 // what it failed to do.
 package fuse
@@ -11,13 +11,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-
-	"github.com/lni/dragonboat/v4/logger"
 )
 
 // ErrClosed is the error of a fuse that was closed before anything failed.
@@ -48,6 +44,9 @@ func (f *Fuse) Halt(err error) {
 
 // Blown returns a channel that is closed by the first failure.
 func (f *Fuse) Blown() <-chan struct{} { return f.ctx.Done() }
+
+// Failed reports whether the fuse has blown.
+func (f *Fuse) Failed() bool { return f.ctx.Err() != nil }
 
 // Err returns the first failure, or nil.
 func (f *Fuse) Err() error { return context.Cause(f.ctx) }
@@ -110,15 +109,8 @@ func (f *Fuse) Finish(work func() error) error {
 func (f *Fuse) start(work func() error) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		returned := false
-		defer func() {
-			if !returned { // a library has ended this goroutine
-				f.Blow(LastFault())
-			}
-		}()
 		defer f.Catch()
 		done <- work()
-		returned = true
 	}()
 	return done
 }
@@ -128,46 +120,4 @@ func (f *Fuse) Catch() {
 	if cause := recover(); cause != nil {
 		f.Halt(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 	}
-}
-
-func init() {
-	logger.SetLoggerFactory(func(string) logger.ILogger { return libraryLog{} })
-}
-
-// libraryLog is the logger of Dragonboat and Tan. They warn of every election
-// and lost message, so only their errors are kept, and only for debugging.
-type libraryLog struct{}
-
-func (libraryLog) SetLevel(logger.LogLevel) {}
-func (libraryLog) Debugf(string, ...any)    {}
-func (libraryLog) Infof(string, ...any)     {}
-func (libraryLog) Warningf(string, ...any)  {}
-
-func (libraryLog) Errorf(format string, args ...any) {
-	slog.Debug("dragonboat: " + fmt.Sprintf(format, args...))
-}
-
-// Panicf is called when Dragonboat or Tan finds one of its own rules broken. The logger
-// is shared by the whole process, so it cannot tell whose failure that is. It ends the
-// goroutine, and each replica then checks whether it has lost one.
-func (libraryLog) Panicf(format string, args ...any) {
-	err := fmt.Errorf("dragonboat: "+format, args...)
-	if len(args) == 1 {
-		if cause, ok := args[0].(error); ok {
-			err = fmt.Errorf("dragonboat: %w", cause)
-		}
-	}
-	slog.Error("a replica's library has failed", "error", err.Error())
-	lastFault.Store(&err)
-	runtime.Goexit()
-}
-
-var lastFault atomic.Pointer[error]
-
-// LastFault returns the latest failure inside Dragonboat or Tan, of any replica, or nil.
-func LastFault() error {
-	if err := lastFault.Load(); err != nil {
-		return *err
-	}
-	return nil
 }

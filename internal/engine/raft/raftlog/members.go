@@ -1,53 +1,82 @@
 package raftlog
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
-	pb "github.com/lni/dragonboat/v4/raftpb"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/internal/cluster"
 )
 
-// A roll follows the member list through a log, as Dragonboat does when it
-// applies the entries.
+// A roll follows the member list through a log. A change takes effect when it is
+// known to be committed.
 type roll struct {
 	members cluster.Members
 	pending []change // not known to be committed
 	added   change   // the last committed one that added a learner
 }
 
+// A request is what a log entry says about a change of members.
+type request struct {
+	cluster.Change
+	// Version is that of the list which it changes. It is void for any other, unless it is Unconditional.
+	Version       uint64
+	Unconditional bool `json:",omitempty"`
+}
+
 type change struct {
-	pb.ConfigChange
+	request
 	index, term uint64
 }
 
-func (r *roll) restore(m pb.Membership) {
-	r.pending, r.added = nil, change{}
-	r.members = cluster.Members{Version: m.ConfigChangeId, Voters: maps.Clone(m.Addresses), Learners: maps.Clone(m.NonVotings)}
+// ChangeEntry returns the entry that makes a change to the list with this version.
+func ChangeEntry(version uint64, c cluster.Change) *pb.Entry {
+	return request{Change: c, Version: version}.entry()
+}
+
+// entry has the type by which Raft allows only one change at a time. Raft does not look
+// further into it, and is told of the outcome by its caller.
+func (r request) entry() *pb.Entry {
+	text, _ := json.Marshal(r)                              // it has only numbers and strings
+	data, _ := proto.Marshal(&pb.ConfChange{Context: text}) // and this has only bytes
+	return &pb.Entry{Type: pb.EntryConfChange.Enum(), Data: data}
 }
 
 // append takes note of entries, which replace any from their index on.
-func (r *roll) append(entries []pb.Entry) {
+func (r *roll) append(entries []*pb.Entry) error {
 	if len(entries) == 0 {
-		return
+		return nil
 	}
-	r.pending = slices.DeleteFunc(r.pending, func(c change) bool { return c.index >= entries[0].Index })
+	r.pending = slices.DeleteFunc(r.pending, func(c change) bool { return c.index >= entries[0].GetIndex() })
 	for _, entry := range entries {
-		if entry.IsConfigChange() {
-			c := change{index: entry.Index, term: entry.Term}
-			pb.MustUnmarshal(&c.ConfigChange, entry.Cmd)
-			r.pending = append(r.pending, c)
+		if entry.GetType() != pb.EntryConfChange {
+			continue
 		}
+		c := change{index: entry.GetIndex(), term: entry.GetTerm()}
+		var wrapper pb.ConfChange
+		err := proto.Unmarshal(entry.GetData(), &wrapper)
+		if err == nil {
+			err = json.Unmarshal(wrapper.GetContext(), &c.request)
+		}
+		if err != nil {
+			return fmt.Errorf("the change of members in entry %d: %w", c.index, err)
+		}
+		r.pending = append(r.pending, c)
 	}
+	return nil
 }
 
 func (r *roll) commit(index uint64) {
 	for len(r.pending) > 0 && r.pending[0].index <= index {
 		c := r.pending[0]
-		r.members, r.pending = c.apply(r.members), r.pending[1:]
-		if c.Type == pb.AddNonVoting && r.members.Version == c.index {
+		r.members = c.apply(r.members)
+		r.pending = r.pending[1:]
+		if c.Action == cluster.Add && r.members.Version == c.index {
 			r.added = c
 		}
 	}
@@ -55,8 +84,8 @@ func (r *roll) commit(index uint64) {
 
 func (r *roll) promoting() string {
 	for _, c := range r.pending {
-		if c.Type == pb.AddNode {
-			return c.Address
+		if c.Action == cluster.Promote {
+			return c.URL
 		}
 	}
 	return ""
@@ -64,19 +93,19 @@ func (r *roll) promoting() string {
 
 // apply returns the next list. A change that was meant for another is void.
 func (c change) apply(old cluster.Members) cluster.Members {
-	if !c.Initialize && c.ConfigChangeId != old.Version {
+	if !c.Unconditional && c.Version != old.Version {
 		return old
 	}
 	next := cluster.Members{Version: c.index, Term: c.term, Voters: map[uint64]string{}, Learners: map[uint64]string{}}
 	maps.Copy(next.Voters, old.Voters)
 	maps.Copy(next.Learners, old.Learners)
-	delete(next.Voters, c.ReplicaID)
-	delete(next.Learners, c.ReplicaID)
-	switch c.Type {
-	case pb.AddNode:
-		next.Voters[c.ReplicaID] = c.Address
-	case pb.AddNonVoting:
-		next.Learners[c.ReplicaID] = c.Address
+	delete(next.Voters, c.ID)
+	delete(next.Learners, c.ID)
+	switch c.Action {
+	case cluster.Promote:
+		next.Voters[c.ID] = c.URL
+	case cluster.Add:
+		next.Learners[c.ID] = c.URL
 	}
 	return next
 }
@@ -97,49 +126,52 @@ func (l *Log) AddedIn(term uint64) (id uint64) {
 	if l.roll.added.term != term {
 		return 0
 	}
-	return l.roll.added.ReplicaID
+	return l.roll.added.ID
 }
 
 // decree returns an entry that changes the list whatever its version.
-func decree(at cluster.Position, kind pb.ConfigChangeType, id uint64, url string) pb.Entry {
-	c := pb.ConfigChange{Type: kind, ReplicaID: id, Address: url, Initialize: true}
-	return pb.Entry{Type: pb.ConfigChangeEntry, Term: at.Term, Index: at.Index, Cmd: pb.MustMarshal(&c)}
+func decree(term, index uint64, c cluster.Change) *pb.Entry {
+	entry := request{Change: c, Unconditional: true}.entry()
+	entry.Term = &term
+	entry.Index = &index
+	return entry
 }
 
 // Found writes a shard's first entries into an empty log. They are the same on
 // every founder.
 func (l *Log) Found(charter cluster.Members) error {
-	var entries []pb.Entry
+	var entries []*pb.Entry
 	for id := uint64(1); id <= uint64(len(charter.Voters)); id++ {
-		entries = append(entries, decree(cluster.Position{Term: 1, Index: id}, pb.AddNode, id, charter.Voters[id]))
+		entries = append(entries, decree(1, id, cluster.Change{Action: cluster.Promote, ID: id, URL: charter.Voters[id]}))
 	}
-	return l.saveOwn(pb.State{Term: max(l.Status().Term, 1), Commit: uint64(len(entries))}, entries)
+	return l.saveOwn(State{Term: max(l.Status().Term, 1), Commit: uint64(len(entries))}, entries)
 }
 
 // Force declares the whole log committed, and begins a new era in which only
 // the replicas in keep are left. The rows are at the index applied.
 func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	l.mu.Lock()
-	latest, end := l.roll, l.end
+	latest := l.roll
+	end := l.recent.end()
 	l.mu.Unlock()
 	latest.commit(end.Index)
 	if latest.members.Voters[l.opts.ID] == "" {
 		return errors.New("this replica's log ends before it became a voter")
 	}
 	// Entries at or below applied would be skipped, so those are left empty.
-	var entries []pb.Entry
+	var entries []*pb.Entry
 	for at := end.Index + 1; at <= max(applied, end.Index+1); at++ {
-		entries = append(entries, pb.Entry{Term: term, Index: at})
+		entries = append(entries, &pb.Entry{Term: new(term), Index: new(at)})
 	}
 	for _, list := range []map[uint64]string{latest.members.Voters, latest.members.Learners} {
 		for id, url := range list {
 			if keep.At(url) != id {
-				at := cluster.Position{Term: term, Index: entries[len(entries)-1].Index + 1}
-				entries = append(entries, decree(at, pb.RemoveNode, id, ""))
+				index := entries[len(entries)-1].GetIndex() + 1
+				entries = append(entries, decree(term, index, cluster.Change{Action: cluster.Remove, ID: id}))
 			}
 		}
 	}
-	err := l.saveOwn(pb.State{Term: term, Commit: entries[len(entries)-1].Index}, entries)
+	err := l.saveOwn(State{Term: term, Commit: entries[len(entries)-1].GetIndex()}, entries)
 	l.opts.Learn(l.Members()) // the era is new even if the list is not
 	return err
 }

@@ -1,207 +1,264 @@
-// Package raftlog is a replica's Raft log, kept by Tan. It stands between Tan
-// and Dragonboat, so that the log can be checked and described before the
-// replica starts, and so that a failing disk blows a fuse.
+// Package raftlog is a replica's Raft log: its entries, its term and vote, and the member
+// lists in it. It is kept in a stream of the node's write-ahead log.
+//
+// A write shows in the log at once, and becomes durable later. None of the calls that
+// Raft makes waits for the disk.
 package raftlog
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/lni/dragonboat/v4/config"
-	"github.com/lni/dragonboat/v4/plugin/tan"
-	"github.com/lni/dragonboat/v4/raftio"
-	pb "github.com/lni/dragonboat/v4/raftpb"
-	"github.com/lni/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
+	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
-
-// ErrBelowFloor stops a replica that elected itself by a list in which it is
-// the only voter, while it had not caught up.
-var ErrBelowFloor = errors.New("stood for election before it had caught up")
 
 // Options configure a Log.
 type Options struct {
-	Dir       string
-	Group, ID uint64      // Dragonboat's names for the shard and the replica
-	Mark      *marks.Mark // follows the log, from Admit on
-	Fuse      *fuse.Fuse
-	Log       *slog.Logger
-	// Flush makes the rows durable, so that the log need not replay them.
-	Flush func() error
+	Dir     string // the replica's
+	ID      uint64
+	WAL     *wal.WAL
+	Applied uint64      // the index that the replica's rows are at
+	Segment Size        // a new segment begins when the last has reached either limit
+	Mark    *marks.Mark // follows the log, from Admit on
+	Fuse    *fuse.Fuse
+	Log     *slog.Logger
 	// Learn is told of each committed member list, before Status shows it.
 	Learn func(cluster.Members)
 }
 
+// A Size measures a part of the log.
+type Size struct{ Bytes, Entries uint64 }
+
+// A Listener is told of what happens in the background. Its calls must not wait for a disk.
+type Listener interface {
+	// Synced is called when Durable has risen.
+	Synced()
+	// Loaded is called when old entries that Raft has asked for are in memory.
+	Loaded()
+}
+
 // A Log is one replica's log.
 type Log struct {
-	// Leads is set while the replica does. Its reads are then for followers that lag.
-	Leads    atomic.Bool
-	lastRead atomic.Pointer[time.Time] // for one of those
+	opts   Options
+	stream *wal.Stream
+	begun  bool          // only the replica's owner uses this, before and after Raft runs
+	synced chan struct{} // wakes saveOwn
 
-	opts     Options
-	tan      raftio.ILogDB
-	snapshot pb.Snapshot // the one that the log was opened with
+	mu       sync.Mutex
+	listener Listener
+	state    State
+	recent   span // all entries that Raft has not handed out to be applied, and some before
+	segments []segment
+	dropped  uint64 // the stream has no file before this position
+	roll     roll
+	floor    cluster.Position
+	refill   cluster.Position // see refillFile
+	written  uint64           // bytes of entries, since the segment that it was opened with
 
-	writing    sync.Mutex                // Tan syncs outside its own lock
-	writeBegan atomic.Pointer[time.Time] // nil between writes
-
-	mu      sync.Mutex
-	state   pb.State
-	end     cluster.Position
-	floor   cluster.Position
-	refill  cluster.Position // see refillFile
-	written uint64           // bytes since the snapshot that it was opened with
-	roll    roll
-	replay  []pb.Entry // what Open read, until the next checkpoint
+	durable  promise
+	promises []promise // of the writes that are not durable yet, in order
+	old      loader
 }
 
-// Open opens or creates a log, and reads all that a start would replay.
-func Open(opts Options) (*Log, error) {
-	if err := syncLogs(opts.Dir); err != nil {
-		return nil, err
-	}
-	var cfg config.NodeHostConfig
-	cfg.Expert.FS = tanFS{vfs.Default, opts.Fuse}
-	cfg.Expert.LogDB.KVWriteBufferSize = 128 << 10
-	db, err := tan.Factory.Create(cfg, nil, []string{opts.Dir}, nil)
-	if err != nil {
-		return nil, err
-	}
-	l := &Log{opts: opts, tan: db}
-	if err := l.read(); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	// Dragonboat has no use for older entries after a start, and a replica that
-	// restarts often would never get to drop them.
-	if err := db.RemoveEntriesTo(opts.Group, opts.ID, l.snapshot.Index); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	opts.Learn(l.Members())
-	return l, nil
+type segment struct {
+	wal.Segment
+	base cluster.Position
 }
 
-func (l *Log) read() (err error) {
-	l.refill, err = readRefill(l.opts.Dir)
-	if err != nil {
-		return err
-	}
-	if l.snapshot, err = l.tan.GetSnapshot(l.opts.Group, l.opts.ID); err != nil {
-		return err
-	}
-	saved, err := l.tan.ReadRaftState(l.opts.Group, l.opts.ID, l.snapshot.Index)
-	if err != nil && !errors.Is(err, raftio.ErrNoSavedLog) {
-		return err
-	}
-	// Dragonboat applies entries before it has saved that they are committed.
-	saved.State.Commit = max(saved.State.Commit, l.snapshot.Index)
-	l.follow(pb.Update{Snapshot: l.snapshot, State: saved.State})
-	for last := l.snapshot.Index + saved.EntryCount; l.end.Index < last; {
-		entries, _, err := l.tan.IterateEntries(nil, 0, l.opts.Group, l.opts.ID, l.end.Index+1, last+1, 8<<20)
-		if err != nil {
-			return err
-		}
-		if len(entries) == 0 || entries[0].Index != l.end.Index+1 || entries[0].Term < l.end.Term {
-			return fmt.Errorf("the log breaks off after entry %d of %d", l.end.Index, last)
-		}
-		l.follow(pb.Update{EntriesToSave: entries})
-		l.replay = append(l.replay, entries...)
-	}
-	if l.state.Commit > l.end.Index || l.state.Term < l.end.Term {
-		return fmt.Errorf("the log ends at %+v, which contradicts its state %+v", l.end, l.state)
-	}
-	l.roll.commit(l.state.Commit)
-	return nil
+// A promise is what the log stands for once its stream is durable up to end.
+type promise struct {
+	end   uint64
+	state marks.State
 }
 
-// follow takes note of an update.
-func (l *Log) follow(u pb.Update) {
-	if !pb.IsEmptyState(u.State) {
-		l.state = u.State
+// end returns the size of the stream. The caller holds mu.
+func (l *Log) end() uint64 {
+	if len(l.segments) == 0 {
+		return 0
 	}
-	if !pb.IsEmptySnapshot(u.Snapshot) {
-		l.end = cluster.Position{Term: u.Snapshot.Term, Index: u.Snapshot.Index}
-		l.roll.restore(u.Snapshot.Membership)
-	}
-	l.roll.append(u.EntriesToSave)
-	for _, entry := range u.EntriesToSave {
-		l.end = cluster.Position{Term: entry.Term, Index: entry.Index}
-		l.written += uint64(entry.SizeUpperLimit())
-	}
-}
-
-// slowWrite is about the time after which a leader that waits for its log is replaced.
-const slowWrite = 500 * time.Millisecond
-
-// hold takes the log for one write. Dragonboat does nothing else meanwhile, so
-// a slow one is reported.
-func (l *Log) hold(work string) (release func()) {
-	l.writing.Lock()
-	l.opts.Fuse.Fence()
-	began := time.Now()
-	l.writeBegan.Store(&began)
-	return func() {
-		l.writeBegan.Store(nil)
-		l.writing.Unlock()
-		if took := time.Since(began); took > slowWrite {
-			l.opts.Log.Warn("the log's disk was slow", "work", work, "took", took)
-		}
-	}
-}
-
-// WriteTakes returns for how long the present write has been under way, or 0.
-func (l *Log) WriteTakes() time.Duration {
-	if began := l.writeBegan.Load(); began != nil {
-		return time.Since(*began)
-	}
-	return 0
-}
-
-// save writes an update, and syncs it unless only the commit index changed.
-func (l *Log) save(u pb.Update) error {
-	defer l.hold("saving entries")()
-	l.mu.Lock()
-	if pb.IsEmptyState(u.State) {
-		// Tan takes "no change" for a change of term, and would sync for it.
-		u.State = l.state
-	}
-	// A leader sends entries while it writes them, so they are reported as early.
-	before := l.promised()
-	l.forgetReplaced(u)
-	l.follow(u)
-	l.roll.commit(l.state.Commit)
-	after := l.promised()
-	changed := after.Version != before.Version
-	if changed {
-		l.opts.Learn(l.members())
-	}
-	l.mu.Unlock()
-	if err := l.opts.Mark.Move(before, after); err != nil {
-		return err
-	}
-	if err := l.tan.SaveRaftState([]pb.Update{u}, 1); err != nil {
-		return err
-	}
-	if changed {
-		// A committed member list must outlast a power cut. Removing nothing is the
-		// only way to have Tan sync.
-		if err := l.tan.RemoveEntriesTo(l.opts.Group, l.opts.ID, 0); err != nil {
-			return err
-		}
-	}
-	// Dragonboat sends no vote or acknowledgement, and counts none of its own, until this returns.
-	return l.opts.Mark.Move(after, after)
+	return l.segments[len(l.segments)-1].End
 }
 
 // promised returns the part of the log's state that its mark keeps. The caller holds mu.
 func (l *Log) promised() marks.State {
-	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.end, Version: l.roll.members.Version}
+	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.recent.end(), Version: l.roll.members.Version}
+}
+
+// follow takes note of a record.
+func (l *Log) follow(r record) error {
+	if r.base != nil && (!l.recent.contains(r.base.At) || len(l.roll.members.Voters) == 0) {
+		l.roll = roll{members: r.base.Members}
+	}
+	if err := l.recent.add(r); err != nil {
+		return err
+	}
+	if err := l.roll.append(r.entries); err != nil {
+		return err
+	}
+	l.state = r.state
+	l.roll.commit(l.state.Commit)
+	l.written += uint64(codec.EntriesSize(r.entries))
+	return nil
+}
+
+// Listen names who is told of the log's progress.
+func (l *Log) Listen(listener Listener) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listener = listener
+}
+
+// Append takes one of Raft's requests to write, and does not wait. All that the log has
+// taken so far is safe once Durable has reached the result.
+func (l *Log) Append(m *pb.Message) (end uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := record{state: l.state, entries: m.GetEntries()}
+	if m.Term != nil {
+		r.state = State{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
+	}
+	if m.GetSnapshot() != nil {
+		r.base, err = baseOf(m.GetSnapshot())
+		if err != nil {
+			return 0, err
+		}
+	}
+	err = l.append(r, false)
+	return l.end(), err
+}
+
+// append leaves a change of only the commit index for the next record to carry, unless always is set.
+func (l *Log) append(r record, always bool) error {
+	before := l.promised()
+	committed := l.committed()
+	if err := l.follow(r); err != nil {
+		return err
+	}
+	after := l.promised()
+	if after.Version != before.Version {
+		l.opts.Learn(l.members())
+	}
+	if after == before && len(r.entries) == 0 && r.base == nil && !always {
+		return nil
+	}
+	start := l.end()
+	if r.base != nil {
+		l.segments = nil // their entries are of no use beside the rows of a rebuild
+	} else if l.segmentIsFull(committed.At.Index) {
+		// The base is from before this record, so the earlier segments have all entries up to it.
+		r.base = new(committed)
+		r.entries = l.recent.from(committed.At.Index + 1)
+	}
+	if r.base != nil {
+		l.segments = append(l.segments, segment{wal.Segment{Start: start, End: start}, r.base.At})
+	}
+	data := r.encode(start)
+	l.segments[len(l.segments)-1].End += uint64(len(data))
+	l.promises = append(l.promises, promise{l.end(), after})
+	l.stream.Append(data, r.base != nil)
+	return nil
+}
+
+func (l *Log) segmentIsFull(committed uint64) bool {
+	if len(l.segments) == 0 {
+		return true
+	}
+	last := l.segments[len(l.segments)-1]
+	entries := committed - last.base.Index
+	return entries > 0 && (entries >= l.opts.Segment.Entries || last.End-last.Start >= l.opts.Segment.Bytes)
+}
+
+// committed returns the last committed entry. The caller holds mu.
+func (l *Log) committed() base {
+	term, _ := l.recent.term(l.state.Commit)
+	return base{cluster.Position{Term: term, Index: l.state.Commit}, l.roll.members}
+}
+
+func (l *Log) promiseAt(end uint64) int {
+	return slices.IndexFunc(l.promises, func(p promise) bool { return p.end == end })
+}
+
+func (l *Log) saving(end uint64) error {
+	l.mu.Lock()
+	from := l.durable.state
+	to := l.promises[l.promiseAt(end)].state
+	l.mu.Unlock()
+	return l.opts.Mark.Move(from, to)
+}
+
+// saved moves the mark first, because a vote or an acknowledgement may go out as soon as Durable rises.
+func (l *Log) saved(end uint64) error {
+	l.mu.Lock()
+	i := l.promiseAt(end)
+	kept := l.promises[i]
+	l.mu.Unlock()
+	if err := l.opts.Mark.Move(kept.state, kept.state); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.durable = kept
+	l.promises = slices.Delete(l.promises, 0, i+1)
+	listener := l.listener
+	l.mu.Unlock()
+	select {
+	case l.synced <- struct{}{}:
+	default:
+	}
+	if listener != nil {
+		listener.Synced()
+	}
+	return nil
+}
+
+// Durable returns how much of the log would outlast a power cut, in the measure of Append.
+func (l *Log) Durable() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.durable.end
+}
+
+// saveOwn writes on the replica's own behalf while Raft does not run, and waits for the disk.
+func (l *Log) saveOwn(state State, entries []*pb.Entry) error {
+	if !l.begun {
+		var last wal.Segment
+		if len(l.segments) > 0 {
+			last = l.segments[len(l.segments)-1].Segment
+		}
+		if err := l.stream.Begin(last); err != nil {
+			return err
+		}
+		l.begun = true
+	}
+	l.mu.Lock()
+	err := l.append(record{state: state, entries: entries}, true)
+	end := l.end()
+	l.mu.Unlock()
+	for err == nil && l.Durable() < end {
+		select {
+		case <-l.synced:
+		case <-l.opts.Fuse.Blown():
+			err = l.opts.Fuse.Err()
+		}
+	}
+	return err
+}
+
+// Close saves the commit index, and closes the log. Raft must have stopped.
+func (l *Log) Close() error {
+	if l.begun && l.opts.Fuse.Err() == nil {
+		l.mu.Lock()
+		state := l.state
+		l.mu.Unlock()
+		_ = l.saveOwn(state, nil) // the next leader knows it too
+	}
+	return l.stream.Close()
 }
 
 // Recall returns what the replica's last run had in memory, if its mark shows that
@@ -212,27 +269,15 @@ func (l *Log) Recall() (cluster.Memory, bool) {
 	return l.opts.Mark.Recall(l.promised())
 }
 
-func (l *Log) saveOwn(state pb.State, entries []pb.Entry) error {
-	return l.opts.Fuse.Do(func() error {
-		return l.save(pb.Update{ShardID: l.opts.Group, ReplicaID: l.opts.ID, State: state, EntriesToSave: entries})
-	})
-}
-
-// Close closes the log. Dragonboat must have stopped.
-func (l *Log) Close() error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	return l.tan.Close()
-}
-
-// Status describes the log.
+// Status describes the log. A leader sends entries while it writes them, so they are reported as early.
 func (l *Log) Status() cluster.Replica {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	end := l.recent.end()
 	return cluster.Replica{
-		ID: l.opts.ID, Term: l.state.Term, Log: l.end, Commit: l.state.Commit,
+		ID: l.opts.ID, Term: l.state.Term, Log: end, Commit: l.state.Commit,
 		Version: l.roll.members.Version, Promoting: l.roll.promoting(), Learner: l.roll.members.Learners[l.opts.ID] != "",
-		BelowFloor: l.end.Before(l.floor), Refill: l.refill,
+		BelowFloor: end.Before(l.floor), Refill: l.refill,
 	}
 }
 
@@ -245,7 +290,7 @@ func (l *Log) Members() cluster.Members {
 
 func (l *Log) members() cluster.Members {
 	members := l.roll.members
-	members.Forced = cluster.Forced(l.end.Term)
+	members.Forced = cluster.Forced(l.recent.end().Term)
 	return members
 }
 
@@ -257,21 +302,19 @@ func (l *Log) Written() uint64 {
 }
 
 // NeedsRows returns the index that the rows must be at for a replay to work.
-func (l *Log) NeedsRows() uint64 { return l.snapshot.OnDiskIndex }
-
-// StartsAsLearner reports whether a replay may meet this replica's joining,
-// which Dragonboat accepts only in a replica that has no vote yet.
-func (l *Log) StartsAsLearner() bool {
-	return cluster.Joined(l.opts.ID) && l.snapshot.Membership.Addresses[l.opts.ID] == ""
+func (l *Log) NeedsRows() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.recent.after.Index
 }
 
-// Admit records a pass. It must come before Dragonboat starts.
+// Admit records a pass. It must come before Raft starts.
 func (l *Log) Admit(pass cluster.Pass) error {
 	l.mu.Lock()
 	l.floor = pass.Floor
 	l.mu.Unlock()
 	now := l.Status()
-	err := l.saveOwn(pb.State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
+	err := l.saveOwn(State{Term: max(now.Term, pass.Term), Vote: l.opts.ID, Commit: now.Commit}, nil)
 	if err != nil {
 		return err
 	}

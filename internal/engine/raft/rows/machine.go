@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-
-	sm "github.com/lni/dragonboat/v4/statemachine"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -28,6 +25,12 @@ const (
 	Stale = 2
 )
 
+// A Result is the outcome of applying an entry.
+type Result struct {
+	Value uint64
+	Data  []byte
+}
+
 var be = binary.BigEndian
 
 // Barrier returns an entry that changes nothing.
@@ -40,7 +43,7 @@ func Begin(coldStarts, value uint64) []byte {
 }
 
 // Begun reads the result of a Begin entry.
-func Begun(result sm.Result) (epoch, coldStart uint64) {
+func Begun(result Result) (epoch, coldStart uint64) {
 	return be.Uint64(result.Data), be.Uint64(result.Data[8:])
 }
 
@@ -94,45 +97,34 @@ func parseState(state []byte) (applied uint64, guard engine.Guard) {
 	return be.Uint64(state[guardSize:]), parseGuard(state)
 }
 
-// Machine returns the rows as Dragonboat wants them.
-func (r *Rows) Machine(uint64, uint64) sm.IOnDiskStateMachine { return machine{r} }
-
-type machine struct{ r *Rows }
-
-func (m machine) Open(<-chan struct{}) (uint64, error) { return m.r.Applied(), nil }
-
-// Update halts instead of failing, since Dragonboat would not say whose error it was.
-func (m machine) Update(entries []sm.Entry) ([]sm.Entry, error) {
-	defer m.r.opts.Fuse.Catch()
-	entries, err := m.r.update(entries)
-	if err != nil {
-		m.r.opts.Fuse.Halt(err)
-	}
-	return entries, nil
-}
-
-func (r *Rows) update(entries []sm.Entry) ([]sm.Entry, error) {
+// Apply applies a committed entry, unless the rows have it already. One with no data is a barrier.
+func (r *Rows) Apply(index uint64, entry []byte) (Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if index <= r.Applied() {
+		return Result{}, nil
+	}
 	db, err := r.use()
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	defer db.release()
-	for i, entry := range entries {
-		if entry.Index > r.Applied() {
-			if entries[i].Result, err = r.apply(db, entry); err != nil {
-				return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
-			}
-		}
+	if len(entry) == 0 {
+		entry = Barrier()
 	}
-	return entries, nil
+	result, err := r.apply(db, index, entry)
+	if err != nil {
+		return Result{}, fmt.Errorf("entry %d: %w", index, err)
+	}
+	return result, nil
 }
 
-func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
+func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 	var commit, own engine.Batch
 	var err error
-	result, kind, args := sm.Result{Value: Done}, entry.Cmd[0], entry.Cmd[1:]
+	result := Result{Value: Done}
+	kind := entry[0]
+	args := entry[1:]
 	switch kind {
 	case barrierEntry, digestEntry:
 	case beginEntry:
@@ -158,13 +150,13 @@ func (r *Rows) apply(db *database, entry sm.Entry) (sm.Result, error) {
 		return result, err
 	}
 	var state [guardSize + 8]byte
-	own.Add(engine.Put, stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), entry.Index))
+	own.Add(engine.Put, stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), index))
 	if err := db.Write(&commit, &own); err != nil {
 		return result, err
 	}
-	r.applied.Store(entry.Index)
+	r.applied.Store(index)
 	if kind == digestEntry {
-		r.startDigest(entry.Index, args)
+		r.startDigest(index, args)
 	}
 	return result, nil
 }
@@ -179,25 +171,3 @@ func Check(batch *engine.Batch) error {
 		return nil
 	})
 }
-
-// Sync has nothing to do. Dragonboat would hold up commits for it, so the log
-// calls Flush instead, before it records a snapshot.
-func (machine) Sync() error { return nil }
-
-// Dragonboat's snapshots have no rows: those travel ahead of them, by Export
-// and Install.
-func (machine) PrepareSnapshot() (any, error)                        { return nil, nil }
-func (machine) RecoverFromSnapshot(io.Reader, <-chan struct{}) error { return nil }
-
-// SaveSnapshot writes a few bytes, because Dragonboat takes a snapshot with
-// none for one that it has already used.
-func (machine) SaveSnapshot(_ any, w io.Writer, _ <-chan struct{}) error {
-	if _, err := io.WriteString(w, "the rows were sent ahead"); err != nil {
-		return sm.ErrSnapshotStreaming
-	}
-	return nil
-}
-
-// Reads go straight to the Rows, whose owner also closes them.
-func (machine) Lookup(any) (any, error) { return nil, errors.ErrUnsupported }
-func (machine) Close() error            { return nil }

@@ -55,6 +55,18 @@ func (r *Rows) Export(send func(page []byte) error) error {
 	return nil
 }
 
+// Size returns about how much disk a copy of the rows takes.
+func (r *Rows) Size() (size uint64) {
+	files, _ := os.ReadDir(r.path(currentDir)) // Export meets the same trouble
+	for _, file := range files {
+		info, err := file.Info()
+		if err == nil { // or else a compaction has just removed it
+			size += uint64(info.Size())
+		}
+	}
+	return size
+}
+
 // Install reads the pages of an Export until next returns io.EOF. When it
 // succeeds, the rows on disk are at least as new as those.
 func (r *Rows) Install(next func() (page []byte, err error)) error {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -19,49 +20,57 @@ import (
 
 const protocol = "tidemark-raft"
 
+// A Kind says what a frame has.
+type Kind byte
+
+// A Link sends only Messages. A rebuild is Rows, and then one frame of Messages.
+const (
+	Messages Kind = 'm'
+	Rows     Kind = 'r'
+)
+
 // A frame is its kind, the size and checksum of its payload, and the payload.
 const (
-	messagesFrame = 'm'
-	rowsFrame     = 'r'
-	chunkFrame    = 'c'
-
 	headerSize = 9
 	maxPayload = 256 << 20
 	keptBuffer = 4 << 20
 )
 
 // Frames go one way. Single bytes come back: the first while frames arrive,
-// which shows that both directions work, and the second after a rebuild.
+// which shows that both directions work, and the second when the receiver confirms that it is done.
 const (
 	receiving = '.'
-	installed = '!'
+	confirmed = '!'
 
-	ackEvery = 200 * time.Millisecond
+	ackEvery = 400 * time.Millisecond
 )
+
+// ErrRefused means that the other end has answered, and turned the connection down.
+var ErrRefused = errors.New("the connection was refused")
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	be         = binary.BigEndian
 )
 
-// A sender is the dialling end of a connection.
-type sender struct {
+// A Sender is the dialling end of a connection.
+type Sender struct {
 	conn   net.Conn
 	buffer []byte
 	// ended is closed when the connection is. If that was because the other end
-	// has installed a rebuild, err is nil.
+	// has confirmed, err is nil.
 	ended chan struct{}
 	err   error
 }
 
-// dial connects and upgrades. The connection closes when ctx ends, or when the
+// Dial connects and upgrades. The connection closes when ctx ends, or when the
 // other end has not been heard for patience.
-func dial(ctx context.Context, url string, opts Options, patience time.Duration) (*sender, error) {
+func (d Dialer) Dial(ctx context.Context, url string, patience time.Duration) (*Sender, error) {
 	request, err := http.NewRequest(http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header = opts.Header.Clone()
+	request.Header = d.Header.Clone()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
 	address, dialer := request.URL.Host, socket.Dialer(dialPatience)
@@ -70,7 +79,7 @@ func dial(ctx context.Context, url string, opts Options, patience time.Duration)
 	}
 	connect := dialer.DialContext
 	if request.URL.Scheme == "https" {
-		connect = (&tls.Dialer{NetDialer: dialer, Config: opts.TLS}).DialContext
+		connect = (&tls.Dialer{NetDialer: dialer, Config: d.TLS}).DialContext
 	}
 	conn, err := connect(ctx, "tcp", address)
 	if err != nil {
@@ -82,12 +91,12 @@ func dial(ctx context.Context, url string, opts Options, patience time.Duration)
 		unwatch()
 		return nil, errors.Join(err, conn.Close())
 	}
-	s := &sender{conn: conn, ended: make(chan struct{})}
+	s := &Sender{conn: conn, ended: make(chan struct{})}
 	go func() {
 		defer close(s.ended)
 		defer conn.Close()
 		defer unwatch()
-		for ack := byte(receiving); ack != installed && s.err == nil; {
+		for ack := byte(receiving); ack != confirmed && s.err == nil; {
 			if s.err = conn.SetReadDeadline(time.Now().Add(patience)); s.err == nil {
 				ack, s.err = reader.ReadByte()
 			}
@@ -105,37 +114,55 @@ func upgrade(conn net.Conn, reader *bufio.Reader, request *http.Request) error {
 		return err
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return fmt.Errorf("%s: %s", request.URL, response.Status)
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // the status says enough without it
+		return fmt.Errorf("%w: %s: %s", ErrRefused, response.Status, bytes.TrimSpace(why))
 	}
 	return conn.SetDeadline(time.Time{})
 }
 
-// send writes one frame, whose payload encode puts into at most limit bytes.
-func (s *sender) send(kind byte, limit int, encode func([]byte) (int, error)) error {
-	frame := slices.Grow(s.buffer[:0], headerSize+limit)[:headerSize+limit]
-	if cap(frame) <= keptBuffer {
-		s.buffer = frame
-	}
-	size, err := encode(frame[headerSize:])
-	if err != nil {
-		return err
-	}
-	frame = frame[:headerSize+size]
-	frame[0] = kind
-	be.PutUint32(frame[1:], uint32(size))
+// Send writes one frame.
+func (s *Sender) Send(kind Kind, payload []byte) error {
+	s.buffer = append(slices.Grow(s.buffer[:0], headerSize)[:headerSize], payload...)
+	return s.write(kind, s.buffer)
+}
+
+// write fills in the header at the start of a frame, and sends it.
+func (s *Sender) write(kind Kind, frame []byte) error {
+	frame[0] = byte(kind)
+	be.PutUint32(frame[1:], uint32(len(frame)-headerSize))
 	be.PutUint32(frame[5:], crc32.Checksum(frame[headerSize:], castagnoli))
-	_, err = s.conn.Write(frame)
+	_, err := s.conn.Write(frame)
 	return err
 }
 
-// A receiver is the accepting end of a connection.
-type receiver struct {
-	conn   net.Conn
-	reader *bufio.Reader
-	acked  time.Time
+// AwaitConfirmation returns nil if the receiver calls Confirm before the connection ends.
+func (s *Sender) AwaitConfirmation() error {
+	<-s.ended
+	return s.err
 }
 
-func accept(w http.ResponseWriter, r *http.Request) (*receiver, error) {
+// Close ends the connection.
+func (s *Sender) Close() { s.conn.Close() }
+
+// A Receiver is the accepting end of a connection.
+type Receiver struct {
+	conn    net.Conn
+	reader  *bufio.Reader
+	acked   time.Time
+	renewed time.Time // its deadline for reading
+	buffer  []byte
+}
+
+// Accept takes a connection from a Dialer. It answers the request itself if it fails.
+func Accept(w http.ResponseWriter, r *http.Request) (*Receiver, error) {
+	in, err := accept(w, r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+	return in, err
+}
+
+func accept(w http.ResponseWriter, r *http.Request) (*Receiver, error) {
 	if r.Header.Get("Upgrade") != protocol {
 		return nil, errors.New("this path needs an HTTP/1.1 upgrade to " + protocol)
 	}
@@ -146,16 +173,26 @@ func accept(w http.ResponseWriter, r *http.Request) (*receiver, error) {
 	}
 	// If this write fails, so does the first read.
 	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
-	in := &receiver{conn: conn}
+	in := &Receiver{conn: conn}
 	in.reader = bufio.NewReaderSize(in, 64<<10)
 	return in, nil
 }
 
+// Close ends the connection.
+func (in *Receiver) Close() { in.conn.Close() }
+
+// Confirm tells the sender that all went well, and is the last thing that is said.
+func (in *Receiver) Confirm() error { return in.ack(confirmed) }
+
 // Read acknowledges bytes and not frames, so that a large frame on a slow link
 // does not look like a stall.
-func (in *receiver) Read(p []byte) (int, error) {
-	if err := in.conn.SetReadDeadline(time.Now().Add(receivePatience)); err != nil {
-		return 0, err
+func (in *Receiver) Read(p []byte) (int, error) {
+	now := time.Now()
+	if now.Sub(in.renewed) >= ackEvery {
+		in.renewed = now
+		if err := in.conn.SetReadDeadline(now.Add(receivePatience)); err != nil {
+			return 0, err
+		}
 	}
 	n, err := in.conn.Read(p)
 	if err == nil && time.Since(in.acked) >= ackEvery {
@@ -164,7 +201,7 @@ func (in *receiver) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (in *receiver) ack(b byte) error {
+func (in *Receiver) ack(b byte) error {
 	in.acked = time.Now()
 	if err := in.conn.SetWriteDeadline(in.acked.Add(receivePatience)); err != nil {
 		return err
@@ -173,9 +210,9 @@ func (in *receiver) ack(b byte) error {
 	return err
 }
 
-// next reads a frame. It never returns a bare io.EOF, so that a broken
+// Next reads a frame, whose payload is valid until the next call. It never returns a bare io.EOF, so that a broken
 // connection cannot pass for the end of the rows.
-func (in *receiver) next() (kind byte, payload []byte, err error) {
+func (in *Receiver) Next() (kind Kind, payload []byte, err error) {
 	var header [headerSize]byte
 	if _, err := io.ReadFull(in.reader, header[:]); err != nil {
 		return 0, nil, fmt.Errorf("reading a frame: %w", err)
@@ -184,12 +221,15 @@ func (in *receiver) next() (kind byte, payload []byte, err error) {
 	if size > maxPayload {
 		return 0, nil, fmt.Errorf("a frame of %d bytes", size)
 	}
-	payload = make([]byte, size)
+	payload = slices.Grow(in.buffer[:0], int(size))[:size]
+	if size <= keptBuffer {
+		in.buffer = payload
+	}
 	if _, err := io.ReadFull(in.reader, payload); err != nil {
 		return 0, nil, fmt.Errorf("reading a frame: %w", err)
 	}
 	if crc32.Checksum(payload, castagnoli) != be.Uint32(header[5:]) {
 		return 0, nil, errors.New("a frame with a wrong checksum")
 	}
-	return header[0], payload, nil
+	return Kind(header[0]), payload, nil
 }

@@ -1,0 +1,405 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+)
+
+// This file drives etcd's Raft, which is a state machine with no goroutine and no I/O.
+// Whoever has an event for a replica runs Raft itself, under the replica's lock: a caller
+// with a commit, a connection with a message, the log's writer, or the node's timer. So
+// nothing that happens under that lock may wait for the disk or the network.
+
+const (
+	// A leader sends this much in one message, and this much before it hears an answer.
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 16 << 20
+	maxInflight      = 1024
+
+	// Nobody waits for a follower to apply. It does so at the next beat, or when it has this many entries.
+	followerApplies = 64
+)
+
+// consensus is the part of a replica that its lock guards.
+type consensus struct {
+	mu      sync.Mutex
+	node    *raft.RawNode // nil once the replica has stopped
+	commit  uint64
+	version uint64 // of the member list that Raft has
+
+	held      []heldMessages // in the order of the log
+	proposals []proposal     // likewise
+	toApply   []task
+
+	// quiet is set while Raft takes an acknowledgement. It then sends empty messages only to
+	// spread the news of a commit, which the next entries or the next pulse bring as well.
+	quiet         bool
+	hadQuorum     time.Time
+	stood         *candidacy // its last
+	transferBegan time.Time
+	rebuilding    map[uint64]bool // the followers to which rows are being sent
+}
+
+// heldMessages wait until the log is durable up to end.
+type heldMessages struct {
+	end      uint64
+	messages []*pb.Message
+}
+
+// A proposal is an entry whose result somebody waits for.
+type proposal struct {
+	at   cluster.Position
+	done chan rows.Result // with room for the result
+}
+
+// A task is a committed entry on its way to the rows.
+type task struct {
+	entry *pb.Entry
+	done  chan rows.Result // or nil
+}
+
+// A leadership says whom a replica takes for the leader of its present term, or 0.
+type leadership struct{ id, term uint64 }
+
+func (r *replica) startRaft() error {
+	status := r.log.Status()
+	r.commit = status.Commit
+	r.version = status.Version
+	r.rebuilding = map[uint64]bool{}
+	r.leader.Store(&leadership{term: status.Term})
+	r.log.Listen(r)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.guarded(func() {
+		var err error
+		r.node, err = raft.NewRawNode(&raft.Config{
+			ID: r.id, Storage: r.log, Applied: min(r.rows.Applied(), status.Commit),
+			ElectionTick: 2, HeartbeatTick: 1, // it is never ticked
+			AsyncStorageWrites: true, PreVote: true, StepDownOnRemoval: true,
+			DisableProposalForwarding: true, // a deposed arbiter's Begin would end its successor's epoch
+			MaxSizePerMsg:             maxMessageBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflight,
+			MaxCommittedSizePerReady: math.MaxInt64,
+			// It speaks of every election, and panics when one of its rules is broken.
+			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		})
+		if err != nil {
+			r.fuse.Blow(err)
+		}
+	})
+	return r.fuse.Err()
+}
+
+// stopRaft ends all of the replica's traffic at once, and for good.
+func (r *replica) stopRaft() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.node = nil
+}
+
+// drive calls event under the replica's lock, unless Raft has stopped, and then does what Raft asks for.
+func (r *replica) drive(event func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.node == nil || r.fuse.Failed() {
+		return
+	}
+	r.guarded(func() {
+		event()
+		r.advance()
+		r.quiet = false
+	})
+}
+
+// guarded turns a panic into the failure of this one replica.
+func (r *replica) guarded(work func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.node = nil
+			r.fuse.Blow(fmt.Errorf("raft: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	work()
+}
+
+// step ignores Raft's errors, which only say that it has no use for the message.
+func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
+
+// receive takes a message from another replica.
+func (r *replica) receive(m *pb.Message) {
+	r.drive(func() {
+		if m.GetTo() == r.id && r.allow(m) {
+			r.quiet = m.GetType() == pb.MsgAppResp && !m.GetReject()
+			r.step(m)
+		}
+	})
+}
+
+// Synced implements raftlog.Listener.
+func (r *replica) Synced() {
+	r.drive(func() { r.quiet = true }) // advance releases the messages
+}
+
+// Loaded implements raftlog.Listener.
+func (r *replica) Loaded() {
+	r.drive(func() {
+		r.followers.Range(func(id, p any) bool {
+			if p.(*progress).silence() < heirHeard {
+				r.resend(id.(uint64))
+			}
+			return true
+		})
+	})
+}
+
+func (r *replica) advance() {
+	for {
+		r.release()
+		if !r.node.HasReady() {
+			return
+		}
+		ready := r.node.Ready()
+		var votes []*pb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgVote:
+				votes = append(votes, m)
+			case pb.MsgStorageAppend:
+				r.save(m, votes)
+			case pb.MsgStorageApply:
+				r.handOut(m)
+			default:
+				r.send(m)
+			}
+		}
+		if ready.SoftState != nil || ready.GetTerm() > r.leader.Load().term {
+			status := r.node.BasicStatus()
+			r.noteLeadership(leadership{status.Lead, status.GetTerm()})
+		}
+	}
+}
+
+// save gives the log what Raft wants written, and holds back every vote and acknowledgement
+// until that is durable, the replica's own included. Requests for votes wait too, or a
+// replica could win a term, forget it in a crash, and win it again.
+//
+// Raft is told at once that it can read the entries from the log. So a leader applies
+// what a majority of followers has synced, even while its own disk hangs.
+func (r *replica) save(m *pb.Message, votes []*pb.Message) {
+	end, err := r.log.Append(m)
+	if err != nil {
+		panic(err)
+	}
+	held := votes
+	for _, response := range m.GetResponses() {
+		if response.GetType() == pb.MsgStorageAppendResp {
+			r.step(response)
+		} else {
+			held = append(held, response)
+		}
+	}
+	if len(held) > 0 {
+		r.held = append(r.held, heldMessages{end, held})
+	}
+	if m.Commit != nil {
+		r.commit = m.GetCommit()
+		r.updateMembers()
+	}
+}
+
+// release lets go of the messages that the log has made good.
+func (r *replica) release() {
+	if len(r.held) == 0 {
+		return
+	}
+	durable := r.log.Durable()
+	count := 0
+	for ; count < len(r.held) && r.held[count].end <= durable; count++ {
+		for _, m := range r.held[count].messages {
+			if m.GetTo() == r.id {
+				r.step(m)
+			} else {
+				r.send(m)
+			}
+		}
+	}
+	r.held = slices.Delete(r.held, 0, count)
+}
+
+func (r *replica) send(m *pb.Message) {
+	if r.quiet && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 || !r.allow(m) {
+		return
+	}
+	url := r.urlOf(m.GetTo())
+	if m.GetType() == pb.MsgSnap {
+		r.beginRebuild(url, m)
+	} else if url != "" {
+		r.k.e.network.send(url, r.k.shard, m)
+	}
+}
+
+// urlOf returns "" for a replica that has been removed, or that this node has not heard of yet.
+func (r *replica) urlOf(id uint64) string {
+	members := r.k.members()
+	if url := members.Voters[id]; url != "" {
+		return url
+	}
+	return members.Learners[id]
+}
+
+// updateMembers gives Raft the log's committed list, one replica at a time.
+func (r *replica) updateMembers() {
+	members := r.log.Members()
+	if members.Version == r.version {
+		return
+	}
+	r.version = members.Version
+	change := func(kind pb.ConfChangeType, id uint64) {
+		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+	}
+	for id := range members.Voters {
+		change(pb.ConfChangeAddNode, id)
+	}
+	for id := range members.Learners {
+		change(pb.ConfChangeAddLearnerNode, id)
+	}
+	var removed []uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) {
+		if members.Voters[id] == "" && members.Learners[id] == "" {
+			removed = append(removed, id)
+		}
+	})
+	for _, id := range removed {
+		change(pb.ConfChangeRemoveNode, id)
+	}
+}
+
+// handOut queues committed entries for the rows. Raft is told at once that they are
+// applied, since all that it needs for itself is the member list.
+func (r *replica) handOut(m *pb.Message) {
+	awaited := false
+	for _, entry := range m.GetEntries() {
+		t := task{entry: entry}
+		for len(r.proposals) > 0 && r.proposals[0].at.Index <= entry.GetIndex() {
+			p := r.proposals[0]
+			r.proposals = r.proposals[1:]
+			if p.at == (cluster.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}) {
+				t.done = p.done
+				awaited = true
+			}
+		}
+		r.toApply = append(r.toApply, t)
+	}
+	for _, response := range m.GetResponses() {
+		r.step(response)
+	}
+	r.log.Release(r.toApply[len(r.toApply)-1].entry.GetIndex())
+	if awaited || len(r.toApply) >= followerApplies {
+		wake(r.committed)
+	}
+}
+
+// apply works through the committed entries until stop is closed. It is the only part of a commit that waits for the rows.
+func (r *replica) apply(stop <-chan struct{}) error {
+	var tasks []task
+	for {
+		select {
+		case <-r.committed:
+		case <-stop:
+			return nil
+		}
+		clear(tasks)
+		r.mu.Lock()
+		empty := tasks[:0]
+		tasks = r.toApply
+		r.toApply = empty
+		r.mu.Unlock()
+		for _, t := range tasks {
+			var data []byte
+			if t.entry.GetType() == pb.EntryNormal {
+				data = t.entry.GetData()
+			}
+			result, err := r.rows.Apply(t.entry.GetIndex(), data)
+			if err != nil {
+				return err
+			}
+			if t.done != nil {
+				t.done <- result
+			}
+		}
+	}
+}
+
+var errHandingOver = errors.New("the leader is handing over")
+
+// propose appends an entry, of which it keeps nothing, if the replica leads in this term.
+// Nothing ever comes on the channel if another entry takes its place.
+func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, error) {
+	var done chan rows.Result
+	err := errNotLeading
+	r.drive(func() {
+		if *r.leader.Load() != (leadership{r.id, term}) {
+			return
+		}
+		last, _ := r.log.LastIndex() // it cannot fail
+		if r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.id, Entries: []*pb.Entry{entry}}) != nil {
+			err = fmt.Errorf("%w: %w", errNotLeading, errHandingOver)
+			return
+		}
+		done = make(chan rows.Result, 1)
+		r.proposals = append(r.proposals, proposal{cluster.Position{Term: term, Index: last + 1}, done})
+		err = nil
+	})
+	return done, err
+}
+
+// transfer asks Raft to hand the lead to another voter.
+func (r *replica) transfer(to uint64) {
+	r.drive(func() {
+		if leader, _ := r.follows(); leader == r.id {
+			r.transferBegan = time.Now()
+			r.node.TransferLeader(to)
+		}
+	})
+}
+
+// assumeCommitted tells Raft that the log is committed up to an index, by a heartbeat from nobody.
+func (r *replica) assumeCommitted(members cluster.Members) {
+	r.drive(func() {
+		if _, term := r.follows(); r.log.Awaits(members) {
+			r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(r.id), Term: new(term), Commit: new(members.Version)})
+		}
+	})
+}
+
+func (r *replica) noteLeadership(now leadership) {
+	if *r.leader.Swap(&now) == now {
+		return
+	}
+	r.hadQuorum = time.Now()
+	r.transferBegan = time.Time{}
+	r.proposals = nil // their callers are about to be told that the term is over
+	if now.id != 0 {
+		r.changes.note(time.Now(), now.term)
+	}
+	var news *newLeader
+	if url := r.k.members().Voters[now.id]; url != "" && now.id != r.id {
+		news = &newLeader{url, time.Now()}
+	}
+	r.k.e.elected[r.k.shard].Store(news)
+	wake(r.committed)
+	wake(r.elected)
+}

@@ -1,0 +1,138 @@
+package raft
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/engine/raft/codec"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A network has this node's links to the nodes that it shares a shard with.
+type network struct {
+	ctx    context.Context
+	end    context.CancelFunc
+	dialer wire.Dialer
+
+	mu    sync.Mutex // held to change peers
+	peers atomic.Pointer[map[string]*peer]
+}
+
+// A peer is the way to one node, for all shards. Pulses have a connection of their
+// own, so that they never wait behind entries.
+type peer struct {
+	messages, pulses *wire.Link
+}
+
+func newNetwork(dialer wire.Dialer) *network {
+	n := &network{dialer: dialer}
+	n.ctx, n.end = context.WithCancel(context.Background())
+	n.peers.Store(&map[string]*peer{})
+	return n
+}
+
+func (n *network) peer(url string) *peer {
+	if p := (*n.peers.Load())[url]; p != nil {
+		return p
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	peers := maps.Clone(*n.peers.Load())
+	if peers[url] == nil {
+		peers[url] = &peer{wire.NewLink(n.ctx, n.dialer, url+messagesPath), wire.NewLink(n.ctx, n.dialer, url+pulsesPath)}
+		n.peers.Store(&peers)
+	}
+	return peers[url]
+}
+
+// keep closes the links to all other nodes than these. It has those ready for an
+// election, by sending them an empty frame.
+func (n *network) keep(urls map[string]bool) {
+	for url := range urls {
+		n.peer(url).messages.Send(func(frame []byte) []byte { return frame })
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	peers := maps.Clone(*n.peers.Load())
+	for url, p := range peers {
+		if !urls[url] {
+			p.messages.Close()
+			p.pulses.Close()
+			delete(peers, url)
+		}
+	}
+	n.peers.Store(&peers)
+}
+
+func (n *network) send(url string, shard ids.Shard, m *pb.Message) {
+	n.peer(url).messages.Send(func(frame []byte) []byte {
+		return codec.AppendMessage(codec.AppendNumbers(frame, uint64(shard)), m)
+	})
+}
+
+// serveFrames takes a connection from another node's link, and calls read until each frame is used up.
+func (e *Engine) serveFrames(w http.ResponseWriter, req *http.Request, read func(*codec.Reader)) (frames int) {
+	in, err := wire.Accept(w, req)
+	if err != nil {
+		return 0
+	}
+	defer in.Close()
+	defer context.AfterFunc(e.network.ctx, in.Close)()
+	for ; err == nil; frames++ {
+		var payload []byte
+		_, payload, err = in.Next()
+		if err != nil {
+			break
+		}
+		frame := codec.NewReader(payload)
+		for frame.More() {
+			read(frame)
+		}
+		err = frame.Err()
+	}
+	e.opts.Log.Debug("connection ended", "error", err)
+	return frames
+}
+
+func (e *Engine) serveMessages(w http.ResponseWriter, req *http.Request) {
+	e.serveFrames(w, req, func(frame *codec.Reader) {
+		r := e.running(ids.Shard(frame.Number()))
+		m := frame.Message()
+		if r != nil && frame.Err() == nil && m.GetSnapshot() == nil { // a snapshot comes only behind its rows
+			r.receive(m)
+		}
+	})
+}
+
+// servePulses saves the wait for a timeout when a leader's process has died. It
+// calls back first, because a proxy or a firewall can end connections too.
+func (e *Engine) servePulses(w http.ResponseWriter, req *http.Request) {
+	from := gossip.CallerOf(req).URL
+	frames := e.serveFrames(w, req, func(frame *codec.Reader) {
+		p := readPulse(frame)
+		if r := e.running(p.shard); r != nil && frame.Err() == nil {
+			r.receivePulse(p)
+		}
+	})
+	if frames == 0 {
+		return // it was such a call
+	}
+	orphans := map[*replica]uint64{}
+	for _, r := range e.replicas() {
+		if leader, _ := r.follows(); leader != 0 && r.k.members().Voters[leader] == from {
+			orphans[r] = leader
+		}
+	}
+	if len(orphans) > 0 && e.network.dialer.Refuses(e.network.ctx, from+pulsesPath) {
+		for r, leader := range orphans {
+			r.leaderHungUp(leader)
+		}
+	}
+}

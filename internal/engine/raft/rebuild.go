@@ -1,0 +1,222 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft/codec"
+	"github.com/tidemark/tidemark/internal/engine/raft/wire"
+)
+
+// A follower that the leader's log no longer reaches is rebuilt. The leader sends all its
+// rows on a connection of their own, and then Raft's snapshot, which stands for them.
+
+const (
+	// A node takes this many rebuilds at a time. Each needs room for a second copy of its shard.
+	maxRebuilds = 2
+	// A leader tries again this long after a rebuild has failed or been refused.
+	rebuildRetry = 500 * time.Millisecond
+	// The receiver is silent while it syncs the rows.
+	rebuildPatience = 20 * time.Second
+	// A sender that knows of no leader goes on for this long, as it may be elected again.
+	comeback = 5 * time.Second
+)
+
+var (
+	errNoRoomToRebuild = errors.New("its disk has no room for the rebuild that it needs")
+	errOtherRebuilds   = errors.New("the node is busy with other rebuilds")
+)
+
+// beginRebuild is called under the replica's lock. Raft forgets a rebuild when it is elected
+// again, and asks for a second. That one only shares the outcome of the first.
+func (r *replica) beginRebuild(url string, m *pb.Message) {
+	to := m.GetTo()
+	if r.rebuilding[to] {
+		return
+	}
+	r.rebuilding[to] = true
+	go func() {
+		outcome := raft.SnapshotFinish
+		err := r.fuse.Do(func() error { return r.sendRebuild(r.ctx, url, m) })
+		if err != nil {
+			if !errors.Is(err, wire.ErrRefused) { // the receiver says why, if it matters
+				r.k.log.Warn("could not send a rebuild", "node", url, "error", err)
+			}
+			outcome = raft.SnapshotFailure
+			clock.Sleep(r.ctx, rebuildRetry)
+		}
+		r.drive(func() {
+			delete(r.rebuilding, to)
+			r.node.ReportSnapshot(to, outcome)
+		})
+	}()
+}
+
+func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) error {
+	offer := fmt.Sprintf("%s%s%d?replica=%d&bytes=%d", url, rebuildPath, r.k.shard, m.GetTo(), r.rows.Size())
+	out, err := r.k.e.network.dialer.Dial(ctx, offer, rebuildPatience)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	r.k.log.Info("rebuilding a replica", "node", url)
+	err = r.export(ctx, m.GetSnapshot().GetMetadata().GetIndex(), func(page []byte) error { return out.Send(wire.Rows, page) })
+	if err != nil {
+		return fmt.Errorf("sending rows: %w", err)
+	}
+	// What was committed is so in every term, and the follower hears only the present one.
+	if leader, term := r.follows(); leader == r.id {
+		m.Term = &term
+	}
+	if r.urlOf(m.GetTo()) == "" {
+		return errors.New("the replica has been removed")
+	}
+	if err := out.Send(wire.Messages, codec.AppendMessage(nil, m)); err != nil {
+		return err
+	}
+	return out.AwaitConfirmation()
+}
+
+// export sends the rows once they have reached an index, no faster than the node's limit. It
+// ends when another replica leads, which sends its own: the receiver takes one at a time.
+func (r *replica) export(ctx context.Context, index uint64, send func(page []byte) error) error {
+	r.retention.sending.Add(1)
+	defer func() {
+		now := time.Now()
+		r.retention.lastSent.Store(&now)
+		r.retention.sending.Add(-1)
+	}()
+	for r.rows.Applied() < index {
+		if !clock.Sleep(ctx, beatEvery) {
+			return ctx.Err()
+		}
+	}
+	began := time.Now()
+	led := began
+	limit := r.k.e.rebuilds
+	return r.rows.Export(func(page []byte) error {
+		r.k.e.strain.giveWay(began)
+		for owed := len(page); ; owed -= limit.Burst() {
+			if id, _ := r.follows(); r.leadsIn() != 0 {
+				led = time.Now()
+			} else if id != 0 || time.Since(led) > comeback {
+				return errNotLeading
+			}
+			if err := limit.WaitN(ctx, min(owed, limit.Burst())); err != nil {
+				return err
+			}
+			if owed <= limit.Burst() {
+				return send(page)
+			}
+			// A page may take longer than the receiver waits in silence.
+			if err := send(nil); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// serveRebuild takes a rebuild if the node has time and room for it.
+func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
+	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
+	size, _ := strconv.ParseUint(req.FormValue("bytes"), 10, 64)
+	if to != r.id {
+		http.Error(w, "that replica is not here", http.StatusServiceUnavailable)
+		return
+	}
+	r.rebuildFrom.Store(r.log.Status().Log.Index + 1)
+	done, err := r.k.e.intake.admit(r, size)
+	if errors.Is(err, errNoRoomToRebuild) {
+		r.hang.noRoom.Store(new(time.Now()))
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer done()
+	in, err := wire.Accept(w, req)
+	if err != nil {
+		return
+	}
+	defer in.Close()
+	defer context.AfterFunc(r.ctx, in.Close)()
+	err = r.fuse.Do(func() error { return r.install(in) })
+	if err != nil {
+		r.k.log.Warn("rebuild failed", "error", err)
+	}
+}
+
+// install puts the rows in place, and only then lets Raft see the snapshot.
+func (r *replica) install(in *wire.Receiver) error {
+	r.installing.Add(1)
+	defer r.installing.Add(-1)
+	began := time.Now()
+	var last *codec.Reader
+	err := r.rows.Install(func() ([]byte, error) {
+		if r.k.e.room.Load() != ample {
+			return nil, ErrFull
+		}
+		r.k.e.strain.giveWay(began)
+		kind, payload, err := in.Next()
+		if err == nil && kind != wire.Rows {
+			last = codec.NewReader(payload)
+			return nil, io.EOF
+		}
+		return payload, err
+	})
+	if err != nil {
+		return err
+	}
+	m := last.Message()
+	if err := last.Err(); err != nil {
+		return err
+	}
+	if index := m.GetSnapshot().GetMetadata().GetIndex(); r.rows.Applied() < index {
+		return fmt.Errorf("the rows are at entry %d, and their snapshot at %d", r.rows.Applied(), index)
+	}
+	r.receive(m)
+	return in.Confirm()
+}
+
+// An intake decides which rebuilds a node takes. If it took all at once, they could fill
+// its disk and fail each other again and again.
+type intake struct {
+	mu    sync.Mutex
+	sizes map[*replica]uint64 // of those under way
+}
+
+func (t *intake) admit(r *replica, size uint64) (done func(), err error) {
+	spare := r.k.e.spareBytes()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	needed := size
+	for _, other := range t.sizes {
+		needed += other
+	}
+	_, underWay := t.sizes[r]
+	switch {
+	case needed > spare && len(t.sizes) == 0:
+		return nil, errNoRoomToRebuild
+	case needed > spare || len(t.sizes) >= maxRebuilds || underWay:
+		return nil, errOtherRebuilds
+	}
+	if t.sizes == nil {
+		t.sizes = map[*replica]uint64{}
+	}
+	t.sizes[r] = size
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.sizes, r)
+	}, nil
+}

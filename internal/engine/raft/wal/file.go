@@ -1,0 +1,193 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/tidemark/tidemark/internal/dirs"
+)
+
+const fileName = "%016x.wal"
+
+// A file is one file of the write-ahead log, in one use.
+type file struct {
+	salt   uint64
+	handle *os.File // nil for a file from an earlier run of the node
+	size   int64    // of what this use has written
+	failed bool
+	users  map[*Stream]bool
+}
+
+func (w *WAL) path(f *file) string { return filepath.Join(w.opts.Dir, fmt.Sprintf(fileName, f.salt)) }
+
+func newFile() *file { return &file{salt: rand.Uint64(), users: map[*Stream]bool{}} }
+
+func (f *file) append(blocks []byte) error {
+	_, err := f.handle.WriteAt(blocks, f.size)
+	if err == nil {
+		err = syscall.Fdatasync(int(f.handle.Fd()))
+	}
+	f.size += int64(len(blocks))
+	f.failed = err != nil
+	return err
+}
+
+func (w *WAL) nextFile() (*file, error) {
+	select {
+	case f := <-w.spare:
+		return f, nil
+	default:
+	}
+	if err := dirs.Make(w.opts.Dir); err != nil {
+		return nil, err
+	}
+	f := newFile()
+	var err error
+	f.handle, err = os.OpenFile(w.path(f), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := dirs.Sync(w.opts.Dir); err != nil {
+		w.remove(f)
+		return nil, err
+	}
+	return f, nil
+}
+
+// recycle gives a file a new name, and with that makes its old batches void. A sync is
+// cheaper in a file that has its blocks already, because no metadata changes.
+func (w *WAL) recycle(old *file) {
+	if old.failed || old.size > 2*w.opts.fileBytes || len(w.spare) > 0 {
+		w.remove(old)
+		return
+	}
+	f := newFile()
+	f.handle = old.handle
+	if err := os.Rename(w.path(old), w.path(f)); err != nil {
+		w.remove(old)
+		return
+	}
+	if err := dirs.Sync(w.opts.Dir); err != nil {
+		w.remove(f)
+		return
+	}
+	w.spare <- f
+}
+
+// remove need not be durable. A file that comes back has only bytes that its streams have too.
+func (w *WAL) remove(f *file) {
+	if f.handle != nil {
+		f.handle.Close() // all that matters has been synced
+	}
+	err := os.Remove(w.path(f))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.opts.Log.Warn("cannot remove a file of the write-ahead log", "error", err)
+	}
+}
+
+// recover hands each chunk on disk to the stream whose run wrote it. Those streams
+// keep them in memory, and write them out when their directories are opened.
+func (w *WAL) recover() error {
+	runs := map[uint64][]*Stream{} // a directory may be a copy of another
+	for _, dir := range w.opts.Streams {
+		s := w.newStream(dir, Hooks{})
+		s.stopped = true
+		var err error
+		s.run, err = readRun(dir)
+		if err != nil {
+			s.damage = err
+		}
+		if s.run != 0 || err != nil {
+			w.streams[dir] = s
+			runs[s.run] = append(runs[s.run], s)
+		}
+	}
+	batches, unreadableBefore, err := w.readFiles(runs)
+	if err != nil {
+		return err
+	}
+	// A stream's own files show whether they have what a damaged chunk held, unless that
+	// was the stream's last. Then nothing would show that the stream has lost its end.
+	intactTo := map[*Stream]uint64{}
+	for _, b := range batches {
+		w.number = b.number
+		for _, c := range b.chunks {
+			for _, s := range runs[c.run] {
+				if c.damaged {
+					s.damage = ErrDamaged
+					continue
+				}
+				s.damage = nil
+				s.unsynced = append(s.unsynced, c)
+				intactTo[s] = b.number
+			}
+		}
+	}
+	for _, s := range w.streams {
+		if intactTo[s] < unreadableBefore {
+			s.damage = ErrDamaged
+		}
+	}
+	return nil
+}
+
+// readFiles returns all batches in order, and keeps the files that a stream needs.
+func (w *WAL) readFiles(runs map[uint64][]*Stream) (batches []batch, unreadableBefore uint64, err error) {
+	salts, err := numberedFiles(w.opts.Dir, fileName)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, salt := range salts {
+		f := newFile()
+		f.salt = salt
+		data, err := os.ReadFile(w.path(f))
+		if err != nil {
+			return nil, 0, err
+		}
+		found := decodeFile(data, salt)
+		batches = append(batches, found.batches...)
+		unreadableBefore = max(unreadableBefore, found.unreadableBefore)
+		for _, s := range w.streams {
+			if found.unreadableBefore > 0 || s.run == 0 {
+				f.users[s] = true
+			}
+		}
+		for _, b := range found.batches {
+			for _, c := range b.chunks {
+				for _, s := range runs[c.run] {
+					f.users[s] = true
+				}
+			}
+		}
+		if len(f.users) > 0 {
+			w.kept = append(w.kept, f)
+		} else {
+			w.remove(f)
+		}
+	}
+	slices.SortFunc(batches, func(a, b batch) int { return cmp.Compare(a.number, b.number) })
+	return batches, unreadableBefore, nil
+}
+
+// numberedFiles returns, in order, the numbers of the files in dir whose names fit a format.
+func numberedFiles(dir, format string) (numbers []uint64, err error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		var n uint64
+		_, unfit := fmt.Sscanf(entry.Name(), format, &n)
+		if unfit == nil && entry.Name() == fmt.Sprintf(format, n) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, err
+}
