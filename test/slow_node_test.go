@@ -58,6 +58,10 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 		report := w.reportOf(victim)
 		return report.Speed.Slow && shardsLed(report, 0) == 0
 	})
+	eventually(w, "its metrics say that it is slow", func() bool {
+		_, text := w.ask(http.DefaultClient, "GET", "http://"+victim.Listen+"/metrics", "")
+		return strings.Contains(text, `kind="node_slow"`)
+	})
 	for _, s := range snapshots {
 		w.restore(s)
 	}

@@ -75,7 +75,7 @@ func (h *FitnessHistory) Observe(now time.Time, impairment Impairment, why strin
 // Fitness returns what a node says of itself, together with its speed, its disk and its orders.
 func (v View) Fitness(url string) Fitness {
 	f := v.Nodes[url].Fitness
-	if v.Nodes[url].Speed.Slow {
+	if speed := v.Nodes[url].Speed; speed.Slow && !speed.Stays {
 		f = f.AtLeast(Slow, "the node is slow")
 	}
 	if v.Nodes[url].Full {

@@ -46,6 +46,8 @@ type Speed struct {
 	Delay       time.Duration `json:",omitempty"`
 	Slow        bool          `json:",omitempty"`
 	OnProbation bool          `json:",omitempty"`
+	// Stays says that the node keeps its shards even if it is slow, because an operator wants that.
+	Stays bool `json:",omitempty"`
 }
 
 // A SpeedHistory turns a node's regular measurements into its Speed. Its zero value is ready.
@@ -60,7 +62,7 @@ type SpeedHistory struct {
 	doubtedSince time.Time // when it became late with no overload to explain that
 }
 
-// Observe completes the Speed of the node self, whose Acks and Own are given.
+// Observe completes the Speed of the node self, whose Acks, Own and Stays are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
 	measured.Delay = max(measured.Own, v.ackDelay(self))
 	typical := v.typicalDelay(self)
@@ -100,7 +102,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		h.blamed = h.slow
 	}
 	measured.Slow = h.slow
-	measured.OnProbation = now.Before(h.until)
+	measured.OnProbation = now.Before(h.until) && !measured.Stays
 	return measured
 }
 

@@ -25,6 +25,7 @@ func TestLeadersGoBySpeed(t *testing.T) {
 		want         string
 	}{
 		{"a slow node sheds all at once", "abc:30 abc:10 abc:10", slow, quick, quick, "bcc"},
+		{"unless it is told to stay", "abc:10 b:10 c:10", Speed{Delay: 40 * ms, Slow: true, Stays: true}, quick, quick, "abc"},
 		{"but not what nobody uses", "abc:10 abc:0", slow, quick, quick, "ba"},
 		{"nor to a node with no room", "ab:10 ac:10", slow, Speed{Delay: 25 * ms}, quick, "ac"},
 		{"a node on probation is spared", "abc:10 b:10 c:12", slow, recovered, quick, "cbc"},

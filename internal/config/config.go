@@ -44,6 +44,8 @@ type Node struct {
 	Replicas int `toml:"replicas"`
 	// ReplaceAfter is how long a node is silent before its replicas move to others.
 	ReplaceAfter time.Duration `toml:"replace_after"`
+	// ShedWhenSlow has a node hand over the shards that it leads while it is much slower than the others.
+	ShedWhenSlow bool `toml:"shed_when_slow"`
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
 
@@ -158,6 +160,7 @@ func Default() Node {
 		Shards:       4,
 		Replicas:     3,
 		ReplaceAfter: 2 * time.Minute,
+		ShedWhenSlow: true,
 		CacheMiB:     1024,
 		BallastMiB:   64,
 		Hosts:        defaultHosts(),

@@ -23,11 +23,17 @@ import (
 const Path = "/cluster/report"
 
 const (
-	refresh     = 500 * time.Millisecond // a report is sent this often even if nothing changed
-	patience    = 2 * time.Second        // a node that takes longer is silent
-	rest        = 20 * time.Millisecond  // between two requests, so that changes come in bunches
-	restPerPeer = 2 * time.Millisecond   // likewise, after news in a large cluster
-	maxRest     = 200 * time.Millisecond // likewise, when they fail
+	// A node that shares a shard with the caller reports this often even if nothing changed.
+	refresh = 500 * time.Millisecond
+	// Of the others, the caller needs only the news at once. It asks them for the rest so seldom
+	// that they send ten reports a second between them, however large the cluster is.
+	refreshPerPeer = 100 * time.Millisecond
+	longestRefresh = 10 * time.Second
+
+	patience    = 1500 * time.Millisecond // a node that takes this much longer is silent
+	rest        = 20 * time.Millisecond   // between two requests, so that changes come in bunches
+	restPerPeer = 2 * time.Millisecond    // likewise, after news in a large cluster
+	maxRest     = 200 * time.Millisecond  // likewise, when they fail
 )
 
 // One report in rosterEvery has the roster although it has not changed.
@@ -60,6 +66,7 @@ type Peers struct {
 	roster  uint64                        // names the state of members, and of which peers are live
 	news    chan struct{}                 // closed when serial changes
 	changed chan struct{}                 // closed when the view does
+	ended   chan struct{}                 // closed when Run ends
 }
 
 type peer struct {
@@ -89,7 +96,7 @@ func Open(opts Options) (*Peers, error) {
 	p := &Peers{
 		opts: opts, peers: map[string]*peer{}, members: map[ids.Shard]cluster.Members{},
 		orders: map[string]cluster.Order{},
-		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}),
+		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}), ended: make(chan struct{}),
 	}
 	p.leaders.Store(new(map[ids.Shard]string))
 	p.lists.Store(new(p.members))
@@ -101,6 +108,7 @@ func Open(opts Options) (*Peers, error) {
 func (p *Peers) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
+	defer close(p.ended)
 	watchers.Go(func() { p.remember(ctx) })
 	for ctx.Err() == nil {
 		changed := p.Changed()
@@ -262,9 +270,12 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	serial, news := p.serial, p.news
 	p.mu.Unlock()
 	if r.FormValue("after") == strconv.FormatUint(serial, 10) {
+		hold, _ := time.ParseDuration(r.FormValue("hold")) // the bounds take care of a bad one
 		select {
 		case <-news:
-		case <-time.After(refresh):
+		case <-time.After(min(max(hold, refresh), longestRefresh)):
+		case <-r.Context().Done():
+		case <-p.ended:
 		}
 	}
 	p.mu.Lock()
@@ -302,8 +313,13 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		}
 		var m message
 		asked := time.Now()
-		call, cancel := context.WithTimeout(ctx, patience)
-		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial, "&roster=", last.Roster), &m)
+		// One that has not answered yet does so at once.
+		hold := refresh
+		if last.URL != "" {
+			hold = p.refreshOf(last.Hosted)
+		}
+		call, cancel := context.WithTimeout(ctx, hold+patience)
+		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial, "&roster=", last.Roster, "&hold=", hold.Milliseconds(), "ms"), &m)
 		cancel()
 		if err == nil && m.URL != url {
 			err = fmt.Errorf("it calls itself %s", m.URL)
@@ -330,6 +346,19 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		}
 		time.Sleep(pause)
 	}
+}
+
+// refreshOf returns how long a node with these replicas may hold a request while it has no news.
+func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
+	members := p.Members()
+	for shard := range hosted {
+		if members[shard].At(p.opts.Self.URL) != 0 {
+			return refresh
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(max(refresh, time.Duration(len(p.peers))*refreshPerPeer), longestRefresh)
 }
 
 // restAfter bounds the rate of requests while all nodes have news, as they do in an

@@ -78,6 +78,23 @@ func (k *keeper) reportFailure() {
 	})
 }
 
+func (e *Engine) reportSpeed(speed cluster.Speed) {
+	const key = "speed"
+	if !speed.Slow {
+		e.opts.Health.Clear(key)
+		return
+	}
+	problem := health.Problem{
+		Kind:   "node_slow",
+		What:   fmt.Sprintf("it adds %v to a commit, much more than the other nodes do", speed.Delay.Round(time.Millisecond)),
+		Advice: "Check the machine's disk, network and CPU. Meanwhile the node hands the shards that it leads to quicker ones.",
+	}
+	if speed.Stays {
+		problem.Advice = "Check the machine's disk, network and CPU. The node keeps the shards that it leads, because shed_when_slow is off."
+	}
+	e.opts.Health.Set(key, problem)
+}
+
 func (e *Engine) reportRoom() {
 	const key = "disk"
 	problem := health.Problem{Kind: "disk_full", Advice: fmt.Sprintf("Free space on the disk of %s, or enlarge it.", e.opts.Dir)}

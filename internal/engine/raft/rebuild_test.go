@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // At this rate the rows of fill take longer than any test waits.
@@ -179,4 +181,58 @@ func TestTheLogIsKeptUntilARebuiltReplicaHasCaughtUp(t *testing.T) {
 			t.Errorf("step %d: got %v", i, got)
 		}
 	}
+}
+
+func TestANodeTakesOnlySomeRebuildsAtATime(t *testing.T) {
+	t.Parallel()
+	const shards = maxRebuilds + 2
+	c := newCluster(t, 3, shards, 3)
+	c.shortLog()
+	c.tuning.rebuildRate = crawl
+	c.start(c.nodes...)
+	c.settle(3)
+	n := c.nodes[0]
+	n.stop()
+	for i := range 30 {
+		for id := range ids.Shard(shards) {
+			c.write(id, fmt.Sprint("k", i), noise(100<<10))
+		}
+		time.Sleep(tick / 2) // lets the log be cut
+	}
+	n.start()
+	c.eventually(func() error {
+		for id := range ids.Shard(shards) {
+			if r := n.engine.Load().running(id); r == nil || r.rebuildFrom.Load() == 0 {
+				return fmt.Errorf("shard %d has not been offered a rebuild", id)
+			}
+		}
+		return nil
+	})
+	for range 10 {
+		time.Sleep(tick)
+		if paths, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "rows.partial")); len(paths) > maxRebuilds {
+			t.Fatalf("it takes %d rebuilds at once", len(paths))
+		}
+	}
+	pace(rate.Inf, c.nodes...)
+	c.settle(3)
+}
+
+func TestARebuildWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c := newCrawlingCluster(t)
+	n := c.others(c.write(0, "first", "v"))[0]
+	n.awaitRow("first", "v")
+	n.stop()
+	c.fill()
+	c.write(0, "last", "v")
+	pace(rate.Inf, c.others(n)...)
+	n.free.Store(102) // 2 MiB more than the reserve
+	n.start()
+	n.awaitProblem("replica_failed")
+	if why := n.hosted(0).Why; !strings.Contains(why, "no room") {
+		t.Errorf("the reason is %q", why)
+	}
+	n.free.Store(1000)
+	n.awaitRow("last", "v")
 }

@@ -33,6 +33,7 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 			e.opts.Log.Warn("this node's speed has changed", "slow", speed.Slow, "delay", speed.Delay, "own_commits", speed.Own)
 			e.peers.Announce()
 		}
+		e.reportSpeed(speed)
 		last = speed
 	}
 }
@@ -67,7 +68,7 @@ func (e *Engine) measure(now time.Time, view cluster.View, last cluster.Speed) c
 	if len(own) > 0 {
 		least = slices.Min(own)
 	}
-	next := cluster.Speed{Own: time.Duration(delay.Average(last.Own).Next(least)), Acks: map[string]time.Duration{}}
+	next := cluster.Speed{Own: time.Duration(delay.Average(last.Own).Next(least)), Acks: map[string]time.Duration{}, Stays: !e.opts.Config.ShedWhenSlow}
 	for url, rounds := range acks {
 		if view.Nodes[url].Live {
 			// A new leader begins with what the follower knows about itself.

@@ -1,0 +1,183 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+// hangLog keeps the node from finishing any write to its log.
+func (n *testNode) hangLog() (release func()) {
+	release = sync.OnceFunc(n.engine.Load().wal.Pause())
+	n.c.Cleanup(release)
+	return release
+}
+
+func TestALeaderWhoseDiskHangsCommitsAndHandsOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	var hung *testNode
+	release := func() {}
+	// On a starved machine, it may hand over before the commit is through.
+	c.eventually(func() error {
+		release()
+		return c.try(0, func(lead *testLead, guard engine.Guard) error {
+			hung = lead.node
+			release = hung.hangLog()
+			return lead.Commit(guard, put("k", "v"))()
+		})
+	})
+	c.eventually(func() error {
+		if lead := c.leading(0); lead == nil || lead.node == hung {
+			return errors.New("no other node leads")
+		}
+		return nil
+	})
+	c.want(0, "k", "v")
+}
+
+func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
+	t.Parallel()
+	for _, withLeader := range []bool{true, false} {
+		c := newCluster(t, 3, 1, 3)
+		c.start(c.nodes...)
+		c.settle(3)
+		c.eventually(func() error {
+			return c.try(0, func(lead *testLead, guard engine.Guard) error {
+				hung := c.others(lead.node)
+				if withLeader {
+					hung[0] = lead.node
+				}
+				for _, n := range hung {
+					defer n.hangLog()()
+				}
+				if lead.Commit(guard, put("k", "v"))() == nil {
+					t.Error("a commit was acknowledged that only one disk has")
+				}
+				return nil
+			})
+		})
+		c.write(0, "k", "later")
+		c.stop(c.nodes...)
+	}
+}
+
+// Two of three would be a majority, if the one with the hung disk could vote.
+func TestNoVoteIsGivenBeforeItIsDurable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	leader := c.write(0, "k", "v")
+	others := c.others(leader)
+	release := others[0].hangLog()
+	leader.stop()
+	c.wantNoLeader()
+	release()
+	c.want(0, "k", "v")
+}
+
+// The others would elect it, but after a crash it would not know that it had led in that term.
+func TestNoVoteIsAskedForBeforeTheTermIsDurable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	c.eventually(func() error {
+		leader := c.write(0, "k", "v")
+		heir := c.others(leader)[0]
+		heir.awaitRow("k", "v")
+		before := heir.hosted(0)
+		defer heir.hangLog()()
+		leader.engine.Load().running(0).transfer(before.ID)
+		for range 10 {
+			time.Sleep(tick)
+			if r := heir.engine.Load().running(0); r.leadsIn() > before.Term {
+				t.Fatal("it leads in a term that its disk does not know")
+			}
+		}
+		if heir.hosted(0).Term == before.Term {
+			return errors.New("it has not stood")
+		}
+		return nil
+	})
+}
+
+func TestARestartedLeaderServesItsWholeLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.keepMarks = true
+	c.tuning.checkpointEntries = 5
+	c.tuning.keptCheckpoints = 1000
+	c.start(c.nodes...)
+	c.settle(3)
+	behind := c.others(c.write(0, "k", "first"))[0]
+	behind.awaitRow("k", "first")
+	behind.stop()
+	for i := range 40 {
+		c.write(0, "k", fmt.Sprint(i))
+	}
+	c.restart(c.others(behind)...)
+	c.write(0, "k", "last")
+	behind.start()
+	behind.awaitRow("k", "last")
+	if behind.engine.Load().running(0).rebuildFrom.Load() != 0 {
+		t.Error("the follower was rebuilt")
+	}
+}
+
+// crash stops a node, and leaves its disk as a kill would have.
+func (n *testNode) crash() {
+	resume := n.engine.Load().wal.Pause()
+	restore := n.backUp()
+	resume()
+	n.stop()
+	restore()
+}
+
+func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	n := c.nodes[0]
+	shard := func(id int) string { return filepath.Join(n.dir, fmt.Sprintf(shardDir, id)) }
+	n.stop()
+	backup := t.TempDir()
+	c.must(os.CopyFS(backup, os.DirFS(shard(1))))
+	n.start()
+	c.settle(3)
+	c.write(0, "k", "v")
+	c.write(1, "k", "v")
+	c.write(2, "k", "v")
+	n.awaitRow("k", "v")
+	before := n.engine.Load().report().Hosted
+	n.crash()
+	c.must(errors.Join(os.RemoveAll(shard(1)), os.CopyFS(shard(1), os.DirFS(backup)), os.RemoveAll(shard(2))))
+
+	c.isolate("/", n)
+	n.start()
+	c.eventually(func() error {
+		now := n.engine.Load().report().Hosted
+		if now[0].State != cluster.Waiting || now[1].State != cluster.Waiting || now[2].State != cluster.Waiting {
+			return fmt.Errorf("the replicas are %+v", now)
+		}
+		if now[0].Log.Index < before[0].Commit-1 || !now[1].Log.Before(before[1].Log) || now[2].Log.Index != 0 {
+			t.Fatalf("the replicas were %+v, and are %+v", before, now)
+		}
+		return nil
+	})
+	c.isolate("")
+	c.settle(3)
+	c.want(1, "k", "v")
+	c.want(2, "k", "v")
+}
