@@ -63,7 +63,7 @@ func (r *replica) beginRebuild(url string, m *pb.Message) {
 }
 
 func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) error {
-	offer := fmt.Sprintf("%s%s%d?replica=%d&bytes=%d", url, rebuildPath, r.k.shard, m.GetTo(), r.rows.Size())
+	offer := fmt.Sprintf("%s%s%d?replica=%d&term=%d&bytes=%d", url, rebuildPath, r.k.shard, m.GetTo(), m.GetTerm(), r.rows.Size())
 	out, err := r.k.e.network.dialer.Dial(ctx, offer, rebuildPatience)
 	if err != nil {
 		return err
@@ -130,8 +130,10 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
 	size, _ := strconv.ParseUint(req.FormValue("bytes"), 10, 64)
-	if to != r.id {
-		http.Error(w, "that replica is not here", http.StatusServiceUnavailable)
+	term, _ := strconv.ParseUint(req.FormValue("term"), 10, 64)
+	// A deposed leader's rows may be from before a forced start.
+	if _, own := r.follows(); to != r.id || term < own {
+		http.Error(w, "that replica is not here, or has a later leader", http.StatusServiceUnavailable)
 		return
 	}
 	r.rebuildFrom.Store(r.log.Status().Log.Index + 1)

@@ -50,10 +50,7 @@ func newShard(ctx context.Context, r *replica, term uint64) *shard {
 
 // Begin implements engine.Shard.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {
-	s.order.Lock()
-	wait := s.propose(&pb.Entry{Data: rows.Begin(cluster.ColdStarts(s.term), engine.NewColdStart())})
-	s.order.Unlock()
-	result, err := wait(ctx.Done())
+	result, err := s.start(rows.Begin(cluster.ColdStarts(s.term), engine.NewColdStart()))(ctx.Done())
 	if err != nil {
 		return 0, err
 	}
@@ -93,11 +90,13 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 func (s *shard) Era() uint64 { return cluster.Era(s.term) }
 
 // do commits one of the engine's own entries.
-func (s *shard) do(entry []byte) (rows.Result, error) {
+func (s *shard) do(entry []byte) (rows.Result, error) { return s.start(entry)(nil) }
+
+// start is do without the wait, which the caller may leave out.
+func (s *shard) start(entry []byte) (wait func(abandon <-chan struct{}) (rows.Result, error)) {
 	s.order.Lock()
-	wait := s.propose(&pb.Entry{Data: entry})
-	s.order.Unlock()
-	return wait(nil)
+	defer s.order.Unlock()
+	return s.propose(&pb.Entry{Data: entry})
 }
 
 // propose commits an entry in the shard's own term, or not at all.

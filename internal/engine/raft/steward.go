@@ -83,10 +83,10 @@ func (st *steward) work(view cluster.View) {
 			return
 		}
 	}
-	// A slow node must not wait here for a commit, when it could be handing over.
-	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample && !view.MustHandOver(st.k.shard, self) {
+	// It does not wait for the commit, because a slow node must be free to hand over.
+	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
 		st.digested = time.Now()
-		_, _ = s.do(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // the next one makes up for it
+		s.start(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // if it fails, the next one makes up for it
 	}
 }
 
