@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -321,7 +322,7 @@ func TestAFailedWriteIsNotSavedAndLeavesNoDamage(t *testing.T) {
 	var limit syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
 	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 2 * blockSize, Max: limit.Max}))
-	err := unlucky.write(string(make([]byte, 2*blockSize)), false)
+	err := unlucky.write(strings.Repeat("x", 2*blockSize), false)
 	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
 	if !errors.Is(err, ErrWrite) {
 		t.Fatalf("the write gave %v", err)
