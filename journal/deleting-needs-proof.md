@@ -103,6 +103,8 @@ holds, and that *releases* links' holds. A crash of a healthy cluster should not
 Delaying only the DELETE was not enough, because a condemned parent never lives again. So nothing is condemned during the search.
 The first version made a shard that was not yet founded wait for pins that it could not take; the simulation found that in 24 seeds.
 
+The wait and the search [were later rebuilt](waiting-while-leaders-move.md), because they did not end on sixty machines.
+
 **Left as it is.** Lost commits that uploaded nothing and made no link leave no trace. Rolling back the catalog and the buckets together issued
 8 of 10 snapshot IDs again, and nothing is left that could know; [the guarantees](../docs/guarantees.md#what-it-assumes) now say so.
 

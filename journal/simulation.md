@@ -155,6 +155,8 @@ It watches the forced starts too, and two new families. Both have one or two buc
 
 **`TestRestarts`** is a healthy cluster, with power cuts and clean stops of one shard or all, also while it is founded. The oracle holds it to every ordinary promise, and no operator comes.
 
+**`TestWaits`** cuts the power of all shards, and then ends every epoch before it has lasted as long as the wait. In half of its schedules, copies of those disks then wait beside the original.
+
 **`TestCopies`** has three scripts. Twins are founded together, and one must get every shard. Or copies wait beside a healthy original, perhaps with one shard down, and must never write.
 Or copies, old disks and blank ones start beside the original or in its place, records are deleted, and operators take over and accept losses without turning anything off.
 In the end one cluster is kept and forced to start, and then exactly the chains that stand must be in the bucket, whole.
