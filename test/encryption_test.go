@@ -30,12 +30,13 @@ func TestEncryption(t *testing.T) {
 		{"ForksOnOtherShards", forksOnOtherShards},
 		{"AMergeUnderAPush", aMergeUnderAPush},
 		{"TheKeyringIsLost", theKeyringIsLost},
+		{"FsckFindsAKeyThatDoesNotOpen", fsckFindsAKeyThatDoesNotOpen},
 		{"ALostHoldIsPinnedAgain", aLostHoldIsPinnedAgain},
 	})
 }
 
 func TestRotatingTheMasterKey(t *testing.T) {
-	play(t, 3, 3, []scenario{{"UnderLoad", rotateUnderLoad}})
+	play(t, 3, 3, []scenario{{"KeysWithTheBucketDown", keysWithTheBucketDown}, {"UnderLoad", rotateUnderLoad}})
 }
 
 func (w *world) pushFile(o files.PushOptions, name string, data []byte) *api.Snapshot {
@@ -227,14 +228,14 @@ func theKeyringIsLost(w *world) {
 	keyring := w.keyringPath()
 	hold := w.pin(snapshot.Id)
 
-	// The node's own copy is enough to reveal a key.
+	// The node starts from its own copy. Being the only one, it grants nothing until it has read its ownership records.
 	w.keepMarks = true
 	node.Kill()
 	bucket.Kill()
 	w.start(node)
-	eventually(w, "the node is up", func() bool { return strings.Count(node.LogTail(), "msg=serving") > 0 && w.topology() != nil })
+	w.topology() // it waits for the node
 	w.restart(bucket)
-	w.wantKey(hold, nil, w.pin(snapshot.Id).EncryptionKey())
+	w.wantKey(w.pin(snapshot.Id), nil, hold.EncryptionKey())
 
 	node.Stop()
 	settings, err := config.Load(node.Config)
@@ -255,6 +256,33 @@ func theKeyringIsLost(w *world) {
 		return err == nil
 	})
 	w.cli(0, "keys", "status", "--config", node.Config)
+	w.wantFiles(snapshot.Id, want)
+}
+
+// Both copies of the keyring go back to before its second root key, as when two disks are restored.
+func fsckFindsAKeyThatDoesNotOpen(w *world) {
+	node := w.cluster.Nodes()[0]
+	copies := []string{w.keyringPath(), filepath.Join(node.Dir, "keyring.json")}
+	restartWith := func(keyring []byte) {
+		node.Stop()
+		for _, path := range copies {
+			w.check(os.WriteFile(path, keyring, 0o600))
+		}
+		w.restart(node)
+	}
+	early, err := os.ReadFile(copies[0])
+	w.check(err)
+	w.cli(0, "keys", "add-root", "--config", node.Config)
+	late, err := os.ReadFile(copies[0])
+	w.check(err)
+	restartWith(late)
+	want := map[string][]byte{"disk": noise(block)}
+	snapshot := w.pushFile(files.PushOptions{}, "disk", want["disk"])
+
+	restartWith(early)
+	w.wantText(w.cli(5, "fsck"), snapshot.Id+" cannot be decrypted")
+	restartWith(late)
+	w.cli(0, "fsck")
 	w.wantFiles(snapshot.Id, want)
 }
 
@@ -327,6 +355,21 @@ func (w *world) pushAndCompare(dir, parent string, data []byte) (string, error) 
 		err = fmt.Errorf("%s has other bytes", s.Id)
 	}
 	return s.Id, errors.Join(err, hold.Release(w.ctx))
+}
+
+// Every node restarts while the bucket is down, so whichever grants the pin has had only its own copy of the keyring.
+func keysWithTheBucketDown(w *world) {
+	snapshot := w.pushFile(files.PushOptions{}, "disk", noise(block))
+	key := w.pin(snapshot.Id).EncryptionKey()
+	bucket := w.cluster.Stores()[0]
+	bucket.Kill()
+	w.keepMarks = true
+	for _, node := range w.cluster.Nodes() {
+		node.Kill()
+		w.restart(node)
+	}
+	w.wantKey(w.pin(snapshot.Id), nil, key)
+	w.restart(bucket)
 }
 
 // This follows the runbook in docs/encryption.md, and then restores a backup from before it.
