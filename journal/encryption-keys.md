@@ -48,6 +48,8 @@ could then stop half-way, and a short listing could hide a key.
   file has opened the bucket's keyring, so a file that was overwritten by mistake does not spoil it.
 - **A node with a master key refuses a bare keyring from the bucket.** Otherwise anybody who could write there could offer it a root key of their own.
 - **A new root key is a separate command.** If rotation added one, a node that had missed the new file could not open new snapshots. As it is, that node only reports a problem.
+- **A new root key was at first of no use against a thief.** The old one still signed API keys, an admin's among them, and that reads everything.
+  So a root key can go on the list of revoked credentials, which ends all its API keys. It still unwraps layers' keys.
 
 **With no master key** a node could refuse to start, derive one from the bucket's secret, or store the root keys bare. The first breaks every hand-written
 config for a trial. The second loses all data when somebody changes that secret, and roles have none. So it stores them bare, and says so.

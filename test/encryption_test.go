@@ -20,6 +20,8 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -424,4 +426,36 @@ func rootsIn(dir string) []byte {
 	text, _ := os.ReadFile(filepath.Join(dir, "keyring.json"))
 	roots, _, _ := bytes.Cut(text, []byte(`"wrapped"`))
 	return roots
+}
+
+func TestALeakedRootKeySignsNothingOnceItIsRevoked(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	node := w.cluster.Nodes()[0]
+	m := w.newMachine()
+	old := w.newTenant()
+	want := map[string][]byte{"disk": noise(block)}
+	snapshot, err := files.Push(w.ctx, old.host, files.PushOptions{Namespace: old.namespace, Files: []files.File{{Name: "disk", Path: w.file(want["disk"])}}})
+	w.check(err)
+	hold, _ := w.schedule(old, m, saved{Snapshot: snapshot})
+	w.wantText(w.cli(2, "api-key", "revoke", "root-1", "--yes"), "add-root")
+
+	before := rootsIn(node.Dir)
+	w.cli(0, "keys", "add-root", "--config", node.Config)
+	eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(node.Dir), before) })
+	fresh := w.newTenant("--read", old.namespace)
+	w.cli(0, "api-key", "revoke", "root-1", "--yes")
+
+	_, err = old.host.Pin(w.ctx, snapshot.Id)
+	w.wantError(err, api.Unauthenticated)
+	_, err = m.WithGrant(w.grant(old, m, snapshot.Id)).Pin(w.ctx, snapshot.Id)
+	w.wantError(err, api.GrantLapsed)
+	again, err := fresh.host.Pin(w.ctx, snapshot.Id)
+	w.check(err)
+	for _, h := range []*client.Hold{hold, again} {
+		dir := w.TempDir()
+		_, err = files.Restore(w.ctx, h, dir, files.RestoreOptions{})
+		w.check(err)
+		w.wantDir(dir, want)
+	}
 }

@@ -18,7 +18,10 @@ func init() {
 		apiKeyList(),
 		revokeCommand("Make every node refuse an API key and its grants, for ever", "api-key revoke key-5d0c9a7e41b2f3860c17",
 			`Revoke needs an admin. Hosts that write under the key's grants are refused from then on,
-but no hold ends. Those that the key took itself end when its holders are fenced.`),
+but no hold ends. Those that the key took itself end when its holders are fenced.
+
+The ID root-1 stands for every key that was made under the first root key, and so on.
+That is for when a root key has leaked; see docs/encryption.md.`),
 	)
 }
 

@@ -26,6 +26,8 @@ These apply to every command that has the flag:
   TIDEMARK_NODE            --node, with commas between the URLs
   TIDEMARK_CLUSTER         --cluster
   TIDEMARK_CREDENTIAL      --credential
+  TIDEMARK_AUTHORITY       --authority
+  TIDEMARK_API_KEY         an API key, which no flag takes
   TIDEMARK_HOLDER          --holder, for the commands that act as a holder
   TIDEMARK_AGENT           --agent
   TIDEMARK_CONFIG          --config

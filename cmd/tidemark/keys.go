@@ -47,7 +47,8 @@ node that file first; docs/encryption.md has the steps.`,
 		Use:   "add-root --config FILE",
 		Short: "Add a root key, for everything that is made from now on",
 		Long: `Add-root is for when somebody else may have seen the root keys. Rotate the master key
-first. The older root keys stay, since snapshots and API keys depend on them.`,
+first. The older root keys stay, since snapshots depend on them. Replace the API keys
+next, and end the old ones with "tidemark api-key revoke root-1".`,
 		Example: `  tidemark keys add-root --config /etc/tidemark/node.toml`,
 	}
 	onKeyring(status, nil)

@@ -276,6 +276,8 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 		return api.Errorf(api.Unavailable, "this node has yet to read which credentials are revoked; try again")
 	case revoked:
 		return api.Errorf(refusal, "the credential %s is revoked; ask an admin for another", who.ID)
+	case who.IsKey && g.revoked.contains(who.Root):
+		return api.Errorf(refusal, "the credential %s is revoked, with all keys of %s; ask an admin for another", who.ID, who.Root)
 	case time.Now().After(who.Expires):
 		return api.Errorf(refusal, "the credential %s has expired; ask an admin for another", who.ID)
 	}
@@ -286,6 +288,9 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
 	if !certs.IsID(req.Credential) && !apikey.IsID(req.Credential) {
 		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s and `tidemark api-key list` have them", certs.IssuedFile)
+	}
+	if strings.HasPrefix(req.Credential, "root-") && !g.isFormerRoot(req.Credential) {
+		return nil, api.Errorf(api.InvalidArgument, "credential: this node knows of no later root key, so no API key would work; run tidemark keys add-root first")
 	}
 	by := identity(ctx)
 	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {

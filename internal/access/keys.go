@@ -26,6 +26,16 @@ func (g *Guard) rootKey(version uint32) ([]byte, error) {
 	return key[:], err
 }
 
+// isFormerRoot reports whether id names a root key that signs no new API keys.
+func (g *Guard) isFormerRoot(id string) bool {
+	for version := uint32(1); version < uint32(g.ring.Current()); version++ {
+		if id == apikey.RootID(version) {
+			return true
+		}
+	}
+	return false
+}
+
 // identify returns who has sent a request, or nil if it has no credential. An API key
 // counts before a certificate, which a browser may show without being asked to.
 func (g *Guard) identify(req *http.Request) (*certs.Identity, error) {
@@ -79,7 +89,7 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 func (g *Guard) describeKey(c apikey.Claims) *api.ApiKey {
 	return &api.ApiKey{
 		Id: c.ID, Name: c.Name, Read: c.Read, Write: c.Write, SignsGrants: c.SignsGrants, Admin: c.Admin,
-		ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID),
+		ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID) || g.Grants.Revoked(apikey.RootID(c.Version)),
 	}
 }
 

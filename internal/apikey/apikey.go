@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -77,7 +78,7 @@ func (c *Claims) MayWrite(namespace string) bool { return c.Admin || c.Write.Has
 func (c *Claims) Identity() *certs.Identity {
 	who := &certs.Identity{
 		ID: c.ID, Role: certs.User, Name: c.Name, Expires: time.UnixMilli(c.ExpiresMs),
-		IsKey: true, Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants,
+		IsKey: true, Root: RootID(c.Version), Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants,
 	}
 	if c.Admin {
 		who.Role = certs.Admin
@@ -103,7 +104,7 @@ func (c *Claims) Check() error {
 	return nil
 }
 
-var idForm = regexp.MustCompile(`^(key-[0-9a-f]{20}|grant-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})$`)
+var idForm = regexp.MustCompile(`^(key-[0-9a-f]{20}|root-[1-9][0-9]{0,8}|grant-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})$`)
 
 // NewID returns the ID for a new key.
 func NewID() string {
@@ -112,7 +113,11 @@ func NewID() string {
 	return "key-" + hex.EncodeToString(random[:])
 }
 
-// IsID reports whether id has the form of a key's ID, or of a grant's.
+// RootID returns the ID under which all keys of one version are revoked together. Whoever
+// has stolen that root key can make keys with IDs that nobody knows.
+func RootID(version uint32) string { return "root-" + strconv.FormatUint(uint64(version), 10) }
+
+// IsID reports whether id has the form of a key's ID, a grant's or a root key's.
 func IsID(id string) bool { return idForm.MatchString(id) }
 
 // A Key is an API key, with its secret.

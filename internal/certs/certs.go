@@ -36,6 +36,7 @@ type Identity struct {
 
 	// The rest is only for API keys.
 	IsKey       bool
+	Root        string   // the ID of the root key that signed it
 	ReadOnly    []string // more namespaces
 	SignsGrants bool
 }

@@ -167,6 +167,8 @@ func (c *Checker) redeem(caller *api.Caller, text, token string) (*api.Terms, *a
 		return nil, nil, notGranted("the grant is for the host %.64q", grant.Host)
 	case token != grant.Token:
 		return nil, nil, notGranted("the request must have the grant's token")
+	case c.Revoked(apikey.RootID(key.Version)):
+		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked with its root key", key.ID)
 	case c.Now().UnixMilli() > key.ExpiresMs:
 		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, has expired", key.ID)
 	}
