@@ -20,6 +20,10 @@ after a failover one more GET and one more commit. Pins do not wait for it.
 
 The verdict is kept in the node's memory and not in the catalog, since the other nodes may have the right bucket. The node is unfit to lead until the record changes.
 
+Torture then failed. Its fault `clone` is meant to show a copy of the cluster the records as they were when the disks were copied, but showed the last ones that
+a node had *read*, which are one write older. The copy now refused those, and so never tried to delete. Counting that refusal as a pass would have made the
+fault toothless, so the proxy now reads the records again at that moment.
+
 **Not closed:** a copy that has the latest record passes. An idle shard writes one every 10 s, so a live replica usually does. The second option would close that.
 
 ## A restore into the bucket of a healthy cluster

@@ -56,7 +56,7 @@ func (l *Layers) NoteStale(shard ids.Shard, read []Record) {
 // finished the copy or has taken the bucket over.
 func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registry) {
 	const kind = "bucket_stale"
-	for clock.Sleep(ctx, pollEvery) {
+	for clock.Sleep(ctx, retryEvery) {
 		l.stale.mu.Lock()
 		stale := maps.Clone(l.stale.byShard)
 		l.stale.mu.Unlock()

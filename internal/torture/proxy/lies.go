@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/torture/history"
 )
@@ -19,15 +20,15 @@ func fromNode(r *http.Request) bool { return r.Header.Get("Authorization") != ""
 // A memory keeps earlier replies of one store, by the request's path and query.
 type memory struct {
 	mu       sync.Mutex
-	listings map[string]*reply // the first since it was last cleared
-	records  map[string]*reply // the latest
+	listings map[string]*reply  // the first since it was last cleared
+	records  map[string]message // by key, the latest request that has read an ownership record
 }
 
 // maxListings bounds the memory, and with it the age of a stale listing.
 const maxListings = 2000
 
 func newMemory() *memory {
-	return &memory{listings: map[string]*reply{}, records: map[string]*reply{}}
+	return &memory{listings: map[string]*reply{}, records: map[string]message{}}
 }
 
 // firstListing returns the earliest answer to a listing, which may be this one.
@@ -63,9 +64,24 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 	if isRecord && answer != nil && answer.status == http.StatusOK && s.caller != history.Copy {
 		s.memory.mu.Lock()
 		defer s.memory.mu.Unlock()
-		s.memory.records[key] = answer
+		s.memory.records[key] = m
 	}
 	return answer
+}
+
+// presentRecords reads the ownership records again. The last answer to a node will
+// not do: its shard has replaced that record, and so a copy would refuse it as stale.
+func (s store) presentRecords() map[string]*reply {
+	s.memory.mu.Lock()
+	reads := maps.Clone(s.memory.records)
+	s.memory.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	records := map[string]*reply{}
+	for key, read := range reads {
+		records[key] = s.send(ctx, read)
+	}
+	return records
 }
 
 // FrontsForCopy returns the stores' proxies for a copy of the cluster, by their
@@ -73,14 +89,13 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 // ownership records as they are now, for ever, so only its failed writes can stop it.
 func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	stores := maps.Clone(n.stores)
+	n.mu.Unlock()
 	fronts := map[string]http.Handler{}
-	for url, s := range n.stores {
+	for url, s := range stores {
 		s.caller = history.Copy
 		if stale {
-			s.memory.mu.Lock()
-			s.oldRecords = maps.Clone(s.memory.records)
-			s.memory.mu.Unlock()
+			s.oldRecords = s.presentRecords()
 		}
 		fronts[url] = s
 	}
