@@ -139,9 +139,10 @@ func (w *worker) connect() (err error) {
 		return err
 	}
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
-	// The clients share their connections to the stores, which are not what is measured.
+	// The clients share their connections to the stores, which are not what is measured. There
+	// is a bound, or a store that stalls for a moment would be buried under new connections.
 	storeHTTP := &http.Client{Transport: &http.Transport{
-		DisableCompression: true, MaxIdleConnsPerHost: 512, IdleConnTimeout: 30 * time.Second,
+		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
 	}}
 	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
 	for i := range w.clients {
