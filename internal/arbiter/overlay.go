@@ -1,6 +1,8 @@
 package arbiter
 
 import (
+	"maps"
+
 	"github.com/tidwall/btree"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -13,6 +15,9 @@ type write struct {
 	seq     uint64 // of its group
 }
 
+// largeGroup is more writes than a group has unless the shard is overloaded or being loaded.
+const largeGroup = 4096
+
 // An undo restores one key if its decision fails half way.
 type undo struct {
 	key    string
@@ -24,7 +29,8 @@ type undo struct {
 // that a decision can follow from the last without waiting for its commit.
 type overlay struct {
 	committed engine.Reader
-	writes    map[string]write
+	// writes has a map for each table, so that a scan need not go through the others.
+	writes [256]map[string]write
 	// sorted has the keys of writes, in the tables that were scanned since the last
 	// cut. Most writes go to tables that are seldom scanned, and need no order.
 	sorted map[byte]*btree.Set[string]
@@ -33,7 +39,7 @@ type overlay struct {
 }
 
 func (o *overlay) Get(key []byte) ([]byte, bool, error) {
-	if w, found := o.writes[string(key)]; found {
+	if w, found := o.writes[key[0]][string(key)]; found {
 		return w.value, !w.deleted, nil
 	}
 	return o.committed.Get(key)
@@ -47,7 +53,7 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 	valid, going := it.Seek(string(from)), true
 	// next visits the write under the iterator, and moves on.
 	next := func() {
-		if w := o.writes[it.Key()]; !w.deleted {
+		if w := o.writes[it.Key()[0]][it.Key()]; !w.deleted {
 			going = visit([]byte(it.Key()), w.value)
 		}
 		valid = it.Next()
@@ -73,22 +79,26 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 
 // keysIn returns keys of writes, among them all in [from, to).
 func (o *overlay) keysIn(from, to []byte) *btree.Set[string] {
-	oneTable := len(from) > 0 && (to[0] == from[0] || len(to) == 1 && to[0] == from[0]+1)
-	if oneTable && o.sorted[from[0]] != nil {
-		return o.sorted[from[0]]
-	}
 	keys := new(btree.Set[string])
-	for key := range o.writes {
-		if !oneTable || key[0] == from[0] {
-			keys.Insert(key)
+	oneTable := len(from) > 0 && (to[0] == from[0] || len(to) == 1 && to[0] == from[0]+1)
+	if !oneTable {
+		for _, table := range o.writes {
+			for key := range table {
+				keys.Insert(key)
+			}
 		}
+		return keys
 	}
-	if oneTable {
-		if o.sorted == nil {
-			o.sorted = map[byte]*btree.Set[string]{}
-		}
-		o.sorted[from[0]] = keys
+	if known := o.sorted[from[0]]; known != nil {
+		return known
 	}
+	for key := range o.writes[from[0]] {
+		keys.Insert(key)
+	}
+	if o.sorted == nil {
+		o.sorted = map[byte]*btree.Set[string]{}
+	}
+	o.sorted[from[0]] = keys
 	return keys
 }
 
@@ -96,11 +106,11 @@ func (o *overlay) Put(key, value []byte) { o.set(string(key), write{value: value
 func (o *overlay) Delete(key []byte)     { o.set(string(key), write{deleted: true, seq: o.seq}) }
 
 func (o *overlay) set(key string, w write) {
-	if o.writes == nil {
-		o.writes = map[string]write{}
+	if o.writes[key[0]] == nil {
+		o.writes[key[0]] = map[string]write{}
 	}
-	before, had := o.writes[key]
-	o.writes[key] = w
+	before, had := o.writes[key[0]][key]
+	o.writes[key[0]][key] = w
 	o.undos = append(o.undos, undo{key, before, had})
 	if keys := o.sorted[key[0]]; keys != nil && !had {
 		keys.Insert(key)
@@ -108,7 +118,7 @@ func (o *overlay) set(key string, w write) {
 }
 
 func (o *overlay) drop(key string) {
-	delete(o.writes, key)
+	delete(o.writes[key[0]], key)
 	if keys := o.sorted[key[0]]; keys != nil {
 		keys.Delete(key)
 	}
@@ -129,7 +139,7 @@ func (o *overlay) keep(keys []string) []string {
 func (o *overlay) rollBack() {
 	for i := len(o.undos) - 1; i >= 0; i-- {
 		if u := o.undos[i]; u.had {
-			o.writes[u.key] = u.before
+			o.writes[u.key[0]][u.key] = u.before
 		} else {
 			o.drop(u.key)
 		}
@@ -141,7 +151,7 @@ func (o *overlay) rollBack() {
 // opens the next group.
 func (o *overlay) cut(keys []string, batch *engine.Batch) {
 	for _, key := range keys {
-		if w := o.writes[key]; w.deleted {
+		if w := o.writes[key[0]][key]; w.deleted {
 			batch.Add(engine.Delete, []byte(key), nil)
 		} else {
 			batch.Add(engine.Put, []byte(key), w.value)
@@ -155,8 +165,14 @@ func (o *overlay) cut(keys []string, batch *engine.Batch) {
 // written the same key.
 func (o *overlay) forget(keys []string, seq uint64) {
 	for _, key := range keys {
-		if o.writes[key].seq == seq {
+		if o.writes[key[0]][key].seq == seq {
 			o.drop(key)
+		}
+	}
+	// A map never shrinks, and going through one takes as long as when it was largest.
+	if len(keys) > largeGroup {
+		for table, writes := range o.writes {
+			o.writes[table] = maps.Collect(maps.All(writes))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -101,16 +102,16 @@ func (w *walk) skip() {
 
 // shorten ends a page early if it has too many objects that none of its layers has.
 func (w *walk) shorten(bound uint64, layers []catalog.Layer) uint64 {
-	hasRow := make(map[uint64]bool, len(layers))
-	for _, l := range layers {
-		hasRow[l.ID.Serial] = true
+	hasRow := func(serial uint64) bool {
+		_, found := slices.BinarySearchFunc(layers, serial, func(l catalog.Layer, serial uint64) int { return cmp.Compare(l.ID.Serial, serial) })
+		return found
 	}
 	var rowless []uint64
 	for _, spread := range w.spreads {
 		for _, o := range spread.listed {
 			if o.ID.Serial > bound {
 				break
-			} else if !hasRow[o.ID.Serial] {
+			} else if !hasRow(o.ID.Serial) {
 				rowless = append(rowless, o.ID.Serial)
 			}
 		}
