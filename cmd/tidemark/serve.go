@@ -3,11 +3,11 @@ package main
 import (
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/heap"
 	"github.com/tidemark/tidemark/internal/node"
 )
 
@@ -37,8 +37,7 @@ func init() {
 				rowsMiB = c.CacheMiB // its whole cache is on the heap
 			}
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetGCPercent(400)
-				debug.SetMemoryLimit(int64(768+rowsMiB) << 20)
+				go heap.Keep(cmd.Context(), uint64(768+rowsMiB)<<20)
 			}
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {
