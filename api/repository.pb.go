@@ -3433,7 +3433,10 @@ func (x *ListNamesResponse) GetNextPageToken() string {
 // Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
 // the header Tidemark-Leader, with the URL of the node that answered.
 type GetTopologyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`.
+	Brief         bool     `protobuf:"varint,50,opt,name=brief,proto3" json:"brief,omitempty"`
+	Shards        []uint32 `protobuf:"varint,51,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3468,12 +3471,27 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
+func (x *GetTopologyRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+func (x *GetTopologyRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type GetTopologyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
-	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                              // URLs
-	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                          // a URL for each shard, in order; empty while unknown
-	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the clock of the node that answered
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                   // URLs
+	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                                                                                               // a URL for each shard, in order; empty while unknown
+	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the clock of the node that answered
+	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3534,6 +3552,13 @@ func (x *GetTopologyResponse) GetNowUnixMs() int64 {
 		return x.NowUnixMs
 	}
 	return 0
+}
+
+func (x *GetTopologyResponse) GetLeaderOf() map[uint32]string {
+	if x != nil {
+		return x.LeaderOf
+	}
+	return nil
 }
 
 // The typed detail on every error.
@@ -3867,15 +3892,21 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListNamesResponse\x12'\n" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x14\n" +
-	"\x12GetTopologyRequest\"\x85\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"B\n" +
+	"\x12GetTopologyRequest\x12\x14\n" +
+	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
+	"\x06shards\x183 \x03(\rR\x06shards\"\x8f\x02\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
 	"repository\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\tR\aleaders\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\"%\n" +
+	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\x12K\n" +
+	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x1a;\n" +
+	"\rLeaderOfEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"%\n" +
 	"\vErrorDetail\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason*\x8b\x01\n" +
 	"\n" +
@@ -3919,7 +3950,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                // 0: tidemark.v1.LayerState
 	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
@@ -3979,6 +4010,7 @@ var file_repository_proto_goTypes = []any{
 	nil,                            // 55: tidemark.v1.Terms.LabelsEntry
 	nil,                            // 56: tidemark.v1.PublishRequest.LabelsEntry
 	nil,                            // 57: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                            // 58: tidemark.v1.GetTopologyResponse.LeaderOfEntry
 }
 var file_repository_proto_depIdxs = []int32{
 	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
@@ -4017,49 +4049,50 @@ var file_repository_proto_depIdxs = []int32{
 	57, // 33: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
 	6,  // 34: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	43, // 35: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	10, // 36: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	12, // 37: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	14, // 38: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	16, // 39: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	18, // 40: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	22, // 41: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	25, // 42: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	27, // 43: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	29, // 44: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	31, // 45: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	33, // 46: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	35, // 47: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	37, // 48: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	39, // 49: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	41, // 50: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	44, // 51: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	46, // 52: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	48, // 53: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	50, // 54: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	11, // 55: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	13, // 56: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	15, // 57: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	17, // 58: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	19, // 59: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	23, // 60: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	26, // 61: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	28, // 62: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	30, // 63: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	32, // 64: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	34, // 65: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	36, // 66: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	38, // 67: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	40, // 68: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	42, // 69: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	45, // 70: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	47, // 71: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	49, // 72: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	51, // 73: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	55, // [55:74] is the sub-list for method output_type
-	36, // [36:55] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	58, // 36: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	10, // 37: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	12, // 38: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	14, // 39: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	16, // 40: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	18, // 41: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	22, // 42: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	25, // 43: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	27, // 44: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	29, // 45: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	31, // 46: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	33, // 47: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	35, // 48: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	37, // 49: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	39, // 50: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	41, // 51: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	44, // 52: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	46, // 53: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	48, // 54: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	50, // 55: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	11, // 56: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	13, // 57: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	15, // 58: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	17, // 59: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	19, // 60: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	23, // 61: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	26, // 62: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	28, // 63: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	30, // 64: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	32, // 65: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	34, // 66: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	36, // 67: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	38, // 68: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	40, // 69: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	42, // 70: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	45, // 71: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	47, // 72: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	49, // 73: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	51, // 74: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	56, // [56:75] is the sub-list for method output_type
+	37, // [37:56] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -4078,7 +4111,7 @@ func file_repository_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,7 @@ type Router struct {
 	refreshed  time.Time // when a node was last asked who leads
 
 	reconnected time.Time
+	listed      time.Time // when the whole topology last came
 }
 
 // An attempt is one try of a call. It is also that try's context, which is how

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -129,10 +130,11 @@ func (r *Router) probe(n *node, now time.Time) {
 	}
 	n.probing, n.probed = true, now
 	client := r.connect(n, now)
+	question := r.question(now)
 	go func() {
 		ctx, cancel := context.WithTimeout(r.life, probeTimeout)
 		defer cancel()
-		topology, err := client.GetTopology(ctx, &api.GetTopologyRequest{})
+		topology, err := client.GetTopology(ctx, question)
 		_, stated := api.StatedReason(err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -142,14 +144,40 @@ func (r *Router) probe(n *node, now time.Time) {
 		}
 		n.down = n.heard.Before(now)
 		n.mismatch, _ = errors.AsType[*mismatch](err)
-		if err != nil {
-			return
-		}
-		r.setNodes(topology.Nodes)
-		for shard, url := range topology.Leaders {
-			if url != "" {
-				r.leaders[shard] = r.node(url)
-			}
+		if err == nil {
+			r.learn(topology)
 		}
 	}()
+}
+
+// question asks only about the shards that calls are waiting for, unless the whole
+// topology is due. In a large cluster that is many times longer, and a stall would
+// have every host fetch it again and again.
+func (r *Router) question(now time.Time) *api.GetTopologyRequest {
+	if now.Sub(r.listed) >= refreshEvery/2 {
+		return &api.GetTopologyRequest{}
+	}
+	question := &api.GetTopologyRequest{Brief: true}
+	for e := r.waiting.Front(); e != nil; e = e.Next() {
+		shard := e.Value.(*attempt).shard
+		if shard >= 0 && !slices.Contains(question.Shards, uint32(shard)) {
+			question.Shards = append(question.Shards, uint32(shard))
+		}
+	}
+	return question
+}
+
+func (r *Router) learn(topology *api.GetTopologyResponse) {
+	if len(topology.Nodes) > 0 {
+		r.listed = time.Now()
+		r.setNodes(topology.Nodes)
+	}
+	for shard, url := range topology.Leaders {
+		if url != "" {
+			r.leaders[shard] = r.node(url)
+		}
+	}
+	for shard, url := range topology.LeaderOf {
+		r.leaders[int(shard)] = r.node(url)
+	}
 }

@@ -80,8 +80,21 @@ func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.L
 	return via((*Local).ListNames, (*peer).ListNames).on(ctx, c, 0, req)
 }
 
-func (c calls) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	topology := &api.GetTopologyResponse{Repository: string(c.repository), Nodes: c.engine.Nodes(), NowUnixMs: time.Now().UnixMilli()}
+func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
+	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: time.Now().UnixMilli()}
+	if req.GetBrief() {
+		topology.LeaderOf = map[uint32]string{}
+		for _, shard := range req.Shards {
+			if shard >= ids.MaxShards {
+				continue
+			}
+			if leader := c.engine.Leader(ids.Shard(shard)); leader != "" {
+				topology.LeaderOf[shard] = leader
+			}
+		}
+		return topology, nil
+	}
+	topology.Nodes = c.engine.Nodes()
 	for id := range c.engine.Shards() {
 		topology.Leaders = append(topology.Leaders, c.engine.Leader(ids.Shard(id)))
 	}

@@ -340,6 +340,9 @@ export interface GetSnapshotResponse {
 /** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
  * the header Tidemark-Leader, with the URL of the node that answered. */
 export interface GetTopologyRequest {
+  /** Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`. */
+  brief: boolean;
+  shards: number[];
 }
 
 export interface GetTopologyResponse {
@@ -350,6 +353,8 @@ export interface GetTopologyResponse {
   leaders: string[];
   /** the clock of the node that answered */
   nowUnixMs: number;
+  /** only in a brief reply, and only those that are known */
+  leaderOf: Record<string, string>;
 }
 
 /** Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.

@@ -365,12 +365,15 @@ const schema: Schema = {
     chain: { type: "Layer", shape: "list" },
   },
   GetTopologyRequest: {
+    brief: { type: "boolean" },
+    shards: { type: "number", shape: "list" },
   },
   GetTopologyResponse: {
     repository: { type: "string" },
     nodes: { type: "string", shape: "list" },
     leaders: { type: "string", shape: "list" },
     nowUnixMs: { type: "number" },
+    leaderOf: { type: "string", shape: "map" },
   },
   HeartbeatRequest: {
     holder: { type: "string" },

@@ -364,6 +364,9 @@ class GetSnapshotResponse:
 class GetTopologyRequest:
     """Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
     the header Tidemark-Leader, with the URL of the node that answered."""
+    brief: bool = False
+    """Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`."""
+    shards: list[int] = field(default_factory=list)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -375,6 +378,8 @@ class GetTopologyResponse:
     """a URL for each shard, in order; empty while unknown"""
     now_unix_ms: int = 0
     """the clock of the node that answered"""
+    leader_of: dict[str, str] = field(default_factory=dict)
+    """only in a brief reply, and only those that are known"""
 
 
 @dataclass(frozen=True, kw_only=True)
