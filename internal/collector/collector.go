@@ -105,6 +105,13 @@ func (c *Collector) ask(ctx context.Context, decide func(*catalog.Tx) bool) (boo
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) { return decide(tx), nil })
 }
 
+// restAfterPage returns how long a pass over all rows rests after a page that took so long
+// to read. Where the disk or the processors are busy, it thus leaves them to the grants.
+func restAfterPage(took time.Duration) time.Duration {
+	const factor, longest = 8, 250 * time.Millisecond
+	return min(max(pageRest, factor*took), longest)
+}
+
 // restUnless returns no rest if there is more to do.
 func restUnless(more bool, rest time.Duration) time.Duration {
 	if more {

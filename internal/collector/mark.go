@@ -32,7 +32,9 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	if !m.resumed {
 		m.after = view.State().Mark.After
 	}
+	began := m.Clock.Monotonic()
 	page := view.Mark(m.after, m.Sizes.Page)
+	rest := restAfterPage(m.Clock.Monotonic() - began)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
@@ -44,7 +46,8 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 		}
 		m.queued = place
 	}
-	next, rest, seen := page.Last, pageRest, m.unsaved+page.Seen
+	next := page.Last
+	seen := m.unsaved + page.Seen
 	if page.Seen < m.Sizes.Page {
 		next, rest = 0, max(m.Config.MarkRest, pollRest)
 	}

@@ -36,11 +36,11 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	r.pages++
 	r.seen += page.objects
 	if !page.last && r.pages%checkpointEvery != 1 {
-		return pageRest, nil
+		return page.rest, nil
 	}
 	after := r.walk.after
 	seen := r.seen
-	rest := pageRest
+	rest := page.rest
 	r.seen = 0
 	if page.last {
 		r.walk = nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -45,6 +46,7 @@ type findings struct {
 	layers, filler, objects int
 	strays, unaccounted     int
 	last                    bool
+	rest                    time.Duration // before the next page, for a walk that is in no hurry
 }
 
 func newWalk(c *Collector, after uint64, state catalog.State) *walk {
@@ -59,7 +61,9 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 		return findings{}, err
 	}
 	view := w.Arbiter.Committed()
+	began := w.Clock.Monotonic()
 	layers, last := view.Layers(w.after, w.Sizes.Page)
+	rest := restAfterPage(w.Clock.Monotonic() - began)
 	if view.Err() != nil {
 		return findings{}, view.Err()
 	}
@@ -85,6 +89,7 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	}
 	w.after = bound
 	found.last = bound == lastSerial
+	found.rest = rest
 	return found, nil
 }
 
