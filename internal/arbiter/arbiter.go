@@ -27,7 +27,8 @@ var ErrEnded = errors.New("the shard is changing its arbiter")
 type Arbiter interface {
 	// Do runs a decision in the shard's order, and waits for its commit. After
 	// an error the outcome is unknown, and decide may still be running. But
-	// it never runs after a later call of the same priority.
+	// it never runs after a later call of the same priority. A grant may be
+	// undone and run again, so it must change nothing but tx and its own results.
 	Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error
 
 	// Committed returns a view outside the order.

@@ -35,6 +35,8 @@ func newCached(key, value []byte, found bool) *cached {
 	return &cached{slices.Concat(key, value), len(key), found}
 }
 
+func (c *cached) isOf(key []byte) bool { return c != nil && bytes.Equal(c.data[:c.split], key) }
+
 func newCache(shard engine.Shard, slots int) *cache {
 	c := &cache{Shard: shard}
 	for _, table := range slices.Concat(catalog.Reread, catalog.ReadAhead) {
@@ -52,6 +54,9 @@ func (c *cache) slot(key []byte) *atomic.Pointer[cached] {
 	return nil
 }
 
+// has reports whether a row of a cached table is in its slot.
+func (c *cache) has(key []byte) bool { return c.slot(key).Load().isOf(key) }
+
 // Get shares its values, which callers only read.
 func (c *cache) Get(key []byte) ([]byte, bool, error) {
 	slot := c.slot(key)
@@ -59,7 +64,7 @@ func (c *cache) Get(key []byte) ([]byte, bool, error) {
 		return c.Shard.Get(key)
 	}
 	before := slot.Load()
-	if before != nil && bytes.Equal(before.data[:before.split], key) {
+	if before.isOf(key) {
 		return before.data[before.split:], before.found, nil
 	}
 	value, found, err := c.Shard.Get(key)

@@ -2,6 +2,7 @@ package arbiter
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -37,6 +38,9 @@ type call struct {
 	ctx    context.Context
 	decide func(*catalog.Tx)
 	done   chan error
+
+	priority Priority
+	fetched  Fetched
 }
 
 type result struct {
@@ -49,7 +53,9 @@ type result struct {
 type Loop struct {
 	order              *Order
 	grants, background chan call
-	stopped            chan struct{}
+	// fetched has the grants that come back with a row. They have waited once, and go first.
+	fetched chan call
+	stopped chan struct{}
 
 	inFlight bool
 	share    int // background decisions in the open group
@@ -61,6 +67,7 @@ func NewLoop(order *Order) *Loop {
 		order:      order,
 		grants:     make(chan call, maxQueued),
 		background: make(chan call),
+		fetched:    make(chan call, maxQueued),
 		stopped:    make(chan struct{}),
 	}
 }
@@ -70,10 +77,24 @@ func (l *Loop) Committed() catalog.Committed { return l.order.Committed() }
 
 // Do implements Arbiter.
 func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error {
-	c := call{ctx, decide, make(chan error, 1)}
-	if priority == Grant {
+	c := call{ctx: ctx, decide: decide, done: make(chan error, 1), priority: priority}
+	err := l.submit(c, l.grants)
+	for {
+		cold, isCold := errors.AsType[*ColdRow](err)
+		if !isCold {
+			return err
+		}
+		c.fetched = cold.Fetch(c.fetched)
+		err = l.submit(c, l.fetched)
+	}
+}
+
+// submit waits for one try of a decision. A grant goes into the given queue.
+func (l *Loop) submit(c call, queue chan call) error {
+	ctx := c.ctx
+	if c.priority == Grant {
 		select {
-		case l.grants <- c:
+		case queue <- c:
 		default:
 			return ErrOverloaded
 		}
@@ -108,9 +129,12 @@ func (l *Loop) Run(ctx context.Context) error {
 	}()
 	var resting <-chan time.Time
 	for l.order.Err() == nil {
-		grants, background := l.grants, l.background
+		grants := l.grants
+		fetched := l.fetched
+		background := l.background
 		if l.full() {
 			grants = nil
+			fetched = nil
 		}
 		// Grants go first, but the collector may compete for one turn in each
 		// group, so that it is never starved.
@@ -121,6 +145,8 @@ func (l *Loop) Run(ctx context.Context) error {
 		case c := <-grants:
 			l.decide(c)
 			l.decideQueued(grantsAtOnce)
+		case c := <-fetched:
+			l.decide(c)
 		case c := <-background:
 			l.share++
 			l.decide(c)
@@ -149,8 +175,10 @@ func (l *Loop) Run(ctx context.Context) error {
 
 // decideQueued decides some of the grants that wait, without the cost of a select for each.
 func (l *Loop) decideQueued(most int) {
-	for n := min(len(l.grants), most); n > 0 && !l.full(); n-- {
-		l.decide(<-l.grants)
+	for _, queue := range []chan call{l.fetched, l.grants} {
+		for n := min(len(queue), most); n > 0 && !l.full(); n-- {
+			l.decide(<-queue)
+		}
 	}
 }
 
@@ -164,7 +192,12 @@ func (l *Loop) decide(c call) {
 		c.done <- err // its caller has gone, so spare the work
 		return
 	}
-	l.order.Decide(c.decideOrAbort, func(err error) { c.done <- err })
+	answer := func(err error) { c.done <- err }
+	if c.priority == Grant {
+		l.order.DecideUnlessCold(c.fetched, c.decideOrAbort, answer)
+	} else {
+		l.order.Decide(c.decideOrAbort, answer)
+	}
 }
 
 // decideOrAbort has the order undo a decision that panics, as it undoes one that

@@ -28,7 +28,8 @@ type Settings struct {
 // only a new epoch can say what the rows are (I1).
 type Order struct {
 	settings Settings
-	shard    engine.Shard
+	shard    *cache
+	warm     warmRows // kept here to spare each grant an allocation
 	epoch    uint64
 	began    time.Duration
 
@@ -58,10 +59,10 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, err
 	}
-	shard = newCache(shard, settings.CachedRows)
+	cached := newCache(shard, settings.CachedRows)
 	return &Order{
-		settings: settings, shard: shard, epoch: epoch, began: settings.Clock.Monotonic(),
-		rows: overlay{committed: shard}, state: state, open: &Group{},
+		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
+		rows: overlay{committed: cached}, state: state, open: &Group{},
 	}, nil
 }
 
@@ -91,6 +92,15 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	o.open.keys = o.rows.keep(o.open.keys)
 	o.open.answers = append(o.open.answers, answer)
 	o.backlog.add(1, uptime)
+}
+
+// DecideUnlessCold is Decide, but a decision that might have to wait for the disk is
+// undone, and answered with a *ColdRow.
+func (o *Order) DecideUnlessCold(fetched Fetched, decide func(*catalog.Tx), answer func(error)) {
+	o.warm = warmRows{o.shard, fetched}
+	o.rows.committed = &o.warm
+	o.Decide(decide, answer)
+	o.rows.committed = o.shard
 }
 
 func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o.began }

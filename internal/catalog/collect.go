@@ -33,7 +33,11 @@ type Proposal struct {
 func (c Committed) Proposals(span Span, limit int) []Proposal {
 	var proposals []Proposal
 	for _, q := range c.queue(tableProposed, span, limit) {
-		proposals = append(proposals, Proposal{q, c.referenced(q.serial)})
+		keep := c.referenced(q.serial)
+		if !keep {
+			c.has(layerKey(q.serial)) // so that Condemn finds it cached
+		}
+		proposals = append(proposals, Proposal{q, keep})
 	}
 	return proposals
 }
@@ -264,18 +268,39 @@ func (tx *Tx) bury(t tombstones) {
 	tx.put(in(tableTombstone).serial(due).serial(tx.newSerial()), &t)
 }
 
+// dueTombstones reads up to limit lists of tombstones that have been due for some milliseconds.
+func (v *View) dueTombstones(state *State, limit int, overdue int64) (keys []key, due []tombstones) {
+	through := max(uint64(max(state.Horizon-overdue, 0)), state.forgottenTo)
+	from := in(tableTombstone).serial(state.forgottenTo)
+	to := in(tableTombstone).serial(through)
+	v.scan(from, to, limit, func(k key, data []byte) {
+		var t tombstones
+		v.decode(k, data, &t)
+		keys = append(keys, slices.Clone(k))
+		due = append(due, t)
+	})
+	return keys, due
+}
+
+// PrepareForget is PreparePin for Forget.
+func (c Committed) PrepareForget(limit int, overdue int64) {
+	state := c.State()
+	_, due := c.dueTombstones(&state, limit, overdue)
+	for _, t := range due {
+		for _, serial := range t.layers {
+			c.has(layerKey(serial))
+		}
+		limit -= len(t.layers) + len(t.snapshots)
+		if limit <= 0 {
+			return
+		}
+	}
+}
+
 // Forget drops about limit tombstones that have been due for some
 // milliseconds, and reports whether there may be more.
 func (tx *Tx) Forget(limit int, overdue int64) (more bool) {
-	var keys []key
-	var due []tombstones
-	through := max(uint64(max(tx.State.Horizon-overdue, 0)), tx.State.forgottenTo)
-	from, to := in(tableTombstone).serial(tx.State.forgottenTo), in(tableTombstone).serial(through)
-	tx.scan(from, to, limit, func(k key, data []byte) {
-		var t tombstones
-		tx.decode(k, data, &t)
-		keys, due = append(keys, slices.Clone(k)), append(due, t)
-	})
+	keys, due := tx.dueTombstones(tx.State, limit, overdue)
 	for i, t := range due {
 		tx.remove(keys[i])
 		tx.State.forgottenTo = keys[i].serialAt(1)

@@ -20,6 +20,7 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	// It takes a page of tokens for each commit, or it could not keep up with a hot shard.
 	c.Arbiter.Committed().PrepareExpiry(c.Sizes.Page)
+	c.Arbiter.Committed().PrepareForget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
 		tokens := tx.ExpireTokens(c.Sizes.Page)
 		tombstones := tx.Forget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -199,23 +200,23 @@ func (n *node) Monotonic() time.Duration { return n.w.now }
 func (n *node) Committed() catalog.Committed { return n.order.Committed() }
 
 // Do may give up before the decision has even run, as the interface allows.
-func (n *node) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.Tx)) error {
+func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
 	w := n.w
 	if w.chance(w.faults.Impatient / 4) {
 		return arbiter.ErrOverloaded
 	}
 	return await(&w.scheduler, func(done func(error)) {
-		w.after(w.delay(), func() { n.decide(decide, done) })
+		w.after(w.delay(), func() { n.decide(priority, decide, done) })
 		if w.chance(w.faults.Impatient / 2) {
 			w.after(w.hop(), func() { done(context.DeadlineExceeded) })
 		}
 	})
 }
 
-func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
+func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
 	var paused string
 	n.w.oracle.deciding(n)
-	n.order.Decide(func(tx *catalog.Tx) {
+	n.decideInOrder(priority, func(tx *catalog.Tx) {
 		decide(tx)
 		paused = tx.State.Paused
 		if tx.State.Losses.Alarms > 0 {
@@ -232,6 +233,27 @@ func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
 		n.w.after(n.w.hop(), func() {
 			n.cutDue = false
 			n.cut()
+		})
+	}
+}
+
+// decideInOrder undoes and repeats a grant for each row that is not cached, as a Loop does.
+func (n *node) decideInOrder(priority arbiter.Priority, decide func(*catalog.Tx), answer func(error)) {
+	if priority != arbiter.Grant {
+		n.order.Decide(decide, answer)
+		return
+	}
+	var fetched arbiter.Fetched
+	for again := true; again; {
+		again = false
+		n.order.DecideUnlessCold(fetched, decide, func(err error) {
+			cold, isCold := errors.AsType[*arbiter.ColdRow](err)
+			if !isCold {
+				answer(err)
+				return
+			}
+			fetched = cold.Fetch(fetched)
+			again = true
 		})
 	}
 }
