@@ -200,6 +200,7 @@ type ApiKey struct {
 	Admin         bool     `protobuf:"varint,6,opt,name=admin,proto3" json:"admin,omitempty"`                                        // it may do all that an admin's certificate may
 	ExpiresUnixMs int64    `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // when it is created, 0 means in a year
 	Revoked       bool     `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Metrics       bool     `protobuf:"varint,9,opt,name=metrics,proto3" json:"metrics,omitempty"` // /metrics shows it the usage of every namespace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +287,13 @@ func (x *ApiKey) GetExpiresUnixMs() int64 {
 func (x *ApiKey) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *ApiKey) GetMetrics() bool {
+	if x != nil {
+		return x.Metrics
 	}
 	return false
 }
@@ -751,7 +759,7 @@ const file_access_proto_rawDesc = "" +
 	"\x0eRevokeResponse\"\x14\n" +
 	"\x12ListRevokedRequest\"7\n" +
 	"\x13ListRevokedResponse\x12 \n" +
-	"\vcredentials\x18\x01 \x03(\tR\vcredentials\"\xd1\x01\n" +
+	"\vcredentials\x18\x01 \x03(\tR\vcredentials\"\xeb\x01\n" +
 	"\x06ApiKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -760,7 +768,8 @@ const file_access_proto_rawDesc = "" +
 	"\fsigns_grants\x18\x05 \x01(\bR\vsignsGrants\x12\x14\n" +
 	"\x05admin\x18\x06 \x01(\bR\x05admin\x12&\n" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked\"<\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
+	"\ametrics\x18\t \x01(\bR\ametrics\"<\n" +
 	"\x13CreateApiKeyRequest\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\"U\n" +
 	"\x14CreateApiKeyResponse\x12%\n" +

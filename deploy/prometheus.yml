@@ -8,7 +8,7 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/prometheus/authority.crt
-      cert_file: /etc/prometheus/tidemark.pem # a credential from `tidemark certs issue`
-      key_file: /etc/prometheus/tidemark.pem
+    authorization:
+      credentials_file: /etc/prometheus/tidemark.key # from `tidemark api-key create prometheus --metrics`
     static_configs:
       - targets: [catalog-1:7401, catalog-2:7401, catalog-3:7401]

@@ -49,6 +49,8 @@ func (w *world) openDashboard() *dashboard {
 	w.check(err)
 	w.check(json.Unmarshal(text, d))
 
+	keyFile := filepath.Join(w.TempDir(), "tidemark.key")
+	w.check(os.WriteFile(keyFile, []byte(w.cli(0, "api-key", "create", "prometheus", "--metrics")), 0o600))
 	text, err = os.ReadFile("../deploy/prometheus.yml")
 	w.check(err)
 	alerts, err := filepath.Abs("../deploy/alerts.yml")
@@ -57,7 +59,7 @@ func (w *world) openDashboard() *dashboard {
 		"15s", "1s",
 		"/usr/share/tidemark/alerts.yml", alerts,
 		"/etc/prometheus/authority.crt", filepath.Join(w.cluster.Authority(), certs.PublicFile),
-		"/etc/prometheus/tidemark.pem", w.cluster.Admin(),
+		"/etc/prometheus/tidemark.key", keyFile,
 		"catalog-1:7401, catalog-2:7401, catalog-3:7401", strings.ReplaceAll(strings.Join(w.cluster.File().URLs(), ", "), "https://", ""),
 	).Replace(string(text))
 	_, job, _ := strings.Cut(settings, "scrape_configs:\n")

@@ -141,6 +141,7 @@ func TestGrants(t *testing.T) {
 		"retries":                           retriesNeedNoGrant,
 		"forwarded requests":                forwardedRequestsAreChecked,
 		"a user stays within a key's scope": userStaysInScope,
+		"usage is a tenant's own":           usageIsATenantsOwn,
 		"the command line and the audit":    grantsOnTheCommandLine,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -424,6 +425,46 @@ func userStaysInScope(w *world) {
 		"reading another's":    failure(ada.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: secret.Id})),
 		"status":               failure(ada.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})),
 	})
+}
+
+func usageIsATenantsOwn(w *world) {
+	ada := w.newTenant()
+	other := w.newTenant()
+	m := w.newMachine()
+	w.publishAs(other)
+	// The request names no namespace, so the grant's pays.
+	s, err := w.checkpoint(m.WithGrant(w.grant(ada, m, "")), "", client.PublishOptions{})
+	w.check(err)
+	eventually(w, "the tenant has paid", func() bool {
+		namespace, err := ada.sdk.Namespace(w.ctx, ada.namespace)
+		w.check(err)
+		return namespace.Usage.GetStoredBytes() == s.layers[0].Spec.Size
+	})
+	w.wantError(failure(other.sdk.Namespace(w.ctx, ada.namespace)), api.PermissionDenied)
+	w.wantError(failure(ada.sdk.SetQuota(w.ctx, client.NamespaceScope(ada.namespace), &api.Quota{})), api.PermissionDenied)
+	for namespace, err := range other.sdk.Namespaces(w.ctx, "") {
+		if namespace.GetName() != other.namespace {
+			w.Errorf("a tenant is shown %v (%v)", namespace, err)
+		}
+	}
+
+	metrics := func(config client.Config) (all string) {
+		config.Authority = w.authorityFile()
+		over, err := config.HTTP()
+		w.check(err)
+		for _, node := range w.cluster.Nodes() {
+			_, text := w.ask(over, "GET", node.URL+"/metrics", "")
+			all += text
+		}
+		return all
+	}
+	prometheus := client.Config{APIKey: w.cli(0, "api-key", "create", "prometheus", "--metrics")}
+	eventually(w, "Prometheus sees the tenants", func() bool { return strings.Contains(metrics(prometheus), `namespace="tenant-`) })
+	for _, config := range []client.Config{{APIKey: other.secret}, {Credential: m.path}} {
+		if text := metrics(config); strings.Contains(text, "tenant-") || !strings.Contains(text, "tidemark_build_info") {
+			w.Errorf("a host or a tenant is shown the metrics:\n%.2000s", text)
+		}
+	}
 }
 
 func grantsOnTheCommandLine(w *world) {

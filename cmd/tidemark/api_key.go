@@ -42,6 +42,7 @@ in * stands for all that begin with the rest. docs/grants.md says more.`,
 	flags.StringSliceVar(&key.Write, "write", nil, "the `namespaces` that it may read and write")
 	flags.BoolVar(&key.SignsGrants, "sign-grants", false, "let it sign grants for hosts, within those namespaces")
 	flags.BoolVar(&key.Admin, "admin", false, "let it do all that an admin may")
+	flags.BoolVar(&key.Metrics, "metrics", false, "show it the metrics of every namespace, as Prometheus needs")
 	valid := flags.Duration("valid", 365*24*time.Hour, "how long it works")
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
 		if *valid <= 0 {
@@ -97,6 +98,9 @@ func notesOn(key *api.ApiKey) string {
 	}
 	if key.SignsGrants {
 		notes = append(notes, "signs grants")
+	}
+	if key.Metrics {
+		notes = append(notes, "metrics")
 	}
 	if key.Revoked {
 		notes = append(notes, "revoked")

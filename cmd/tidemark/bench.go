@@ -83,7 +83,9 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 
 	flags.Float64Var(&w.PinShare, "pin-share", w.PinShare, "the share of references that are pins")
 	flags.IntVar(&w.Holders, "holders", w.Holders, "how many holders")
-	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker)")
+	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker, or 200 with --grants)")
+	flags.BoolVar(&w.Grants, "grants", false, "run with TLS and quotas, and with each client as a host that needs grants")
+	flags.StringVar(&f.Authority, "authority-dir", "", "with --grants and --cluster, the `directory` from which to issue the hosts' certificates")
 	flags.Float64Var(&w.HotShare, "hot-share", 0, "the share of pins that go to one snapshot")
 	flags.BoolVar(&w.HotByName, "hot-by-name", false, "pin that snapshot by its name")
 	flags.Float64Var(&w.ReadShare, "read-share", w.ReadShare, "the share of holds that read their whole chain")
@@ -134,6 +136,9 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 	}
 	if !cmd.Flags().Changed("warmup") {
 		f.Warmup = min(max(f.Duration/2, f.Workload.HoldFor.Max), f.Workload.LiveFor.Max)
+	}
+	if f.Workload.Grants && f.Workload.Clients == 0 { // with fewer, each would want more than one host's share of a node
+		f.Workload.Clients = min(200, f.Workload.Holders)
 	}
 	if _, err := fmt.Sscanf(f.part, "%d/%d", &f.Part, &f.Parts); err != nil {
 		return fmt.Errorf("%w: part: %q is not like 2/8", errUsage, f.part)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,13 +31,16 @@ their namespaces, and anybody else sees "default".
 	}
 	query := selectsSnapshots(cmd)
 	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
-		namespaces := []string{query.Namespace}
-		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
-			namespaces = r.who.Namespaces
-		}
 		names, err := r.namesOf(ctx, "")
 		if err != nil {
 			return err
+		}
+		namespaces := []string{query.Namespace}
+		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
+			namespaces, err = r.ownNamespaces(ctx)
+			if err != nil {
+				return err
+			}
 		}
 		r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
 		for _, namespace := range namespaces {
@@ -48,6 +52,30 @@ their namespaces, and anybody else sees "default".
 		return nil
 	})
 	return cmd
+}
+
+// ownNamespaces returns those that a user may write, or else those that they may read.
+func (r *remote) ownNamespaces(ctx context.Context) ([]string, error) {
+	scope := r.who.Namespaces
+	if len(scope) == 0 {
+		scope = r.who.ReadOnly
+	}
+	var namespaces []string
+	for _, entry := range scope {
+		prefix, isPattern := strings.CutSuffix(entry, "*")
+		if !isPattern {
+			namespaces = append(namespaces, entry)
+			continue
+		}
+		for namespace, err := range r.Namespaces(ctx, prefix) {
+			if err != nil {
+				return nil, err
+			}
+			namespaces = append(namespaces, namespace.Name)
+		}
+	}
+	slices.Sort(namespaces)
+	return slices.Compact(namespaces), nil
 }
 
 func (r *remote) listSnapshots(ctx context.Context, query client.Query, names map[string][]string) error {

@@ -43,14 +43,14 @@ type Guard struct {
 	// Grants is for the node's shards too.
 	Grants *grants.Checker
 
-	catalog Catalog
-	bucket  Bucket
-	ring    *keyring.Ring
-	hosts   *hosts
-	revoked *revocations
-	callers *fair.Queue
-	denials *denials
-	log     *slog.Logger
+	catalog              Catalog
+	bucket               Bucket
+	ring                 *keyring.Ring
+	hosts                *hosts
+	revoked              *revocations
+	hostQueue, userQueue *fair.Queue
+	denials              *denials
+	log                  *slog.Logger
 }
 
 // Options are what a Guard needs.
@@ -69,10 +69,11 @@ type Options struct {
 func New(o Options) *Guard {
 	g := &Guard{
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
-		hosts:   newHosts(o.Catalog),
-		revoked: openRevocations(o.Bucket, o.Dir),
-		callers: fair.NewQueue(placesPerCaller, maxWaiting),
-		denials: newDenials(o.Dir, o.Log),
+		hosts:     newHosts(o.Catalog),
+		revoked:   openRevocations(o.Bucket, o.Dir),
+		hostQueue: fair.NewQueue(hostLimits, nil),
+		userQueue: fair.NewQueue(userLimits, nil),
+		denials:   newDenials(o.Dir, o.Log),
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
 	return g
@@ -205,6 +206,13 @@ func visitIn(ctx context.Context) visit {
 }
 
 func identity(ctx context.Context) *certs.Identity { return visitIn(ctx).who }
+
+// SeesAllTenants reports whether a request's caller may be told the name and the usage of
+// every namespace. On a node with no guard, anybody may.
+func SeesAllTenants(ctx context.Context) bool {
+	who := identity(ctx)
+	return who == nil || slices.Contains(admins, who.Role) || who.Metrics || coversPrefix(readable(who), "")
+}
 
 // run makes a call if who may.
 func (g *Guard) run(ctx context.Context, who *certs.Identity, procedure string, request any, call func() (any, error)) error {

@@ -65,7 +65,7 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 	asked := req.GetKey()
 	claims := apikey.Claims{
 		ID: apikey.NewID(), Name: asked.GetName(), Version: uint32(g.ring.Current()),
-		Read: asked.GetRead(), Write: asked.GetWrite(), SignsGrants: asked.GetSignsGrants(), Admin: asked.GetAdmin(),
+		Read: asked.GetRead(), Write: asked.GetWrite(), SignsGrants: asked.GetSignsGrants(), Admin: asked.GetAdmin(), Metrics: asked.GetMetrics(),
 		ExpiresMs: cmp.Or(asked.GetExpiresUnixMs(), time.Now().Add(usualKeyLife).UnixMilli()),
 	}
 	root, err := g.rootKey(claims.Version)
@@ -88,7 +88,7 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 
 func (g *Guard) describeKey(c apikey.Claims) *api.ApiKey {
 	return &api.ApiKey{
-		Id: c.ID, Name: c.Name, Read: c.Read, Write: c.Write, SignsGrants: c.SignsGrants, Admin: c.Admin,
+		Id: c.ID, Name: c.Name, Read: c.Read, Write: c.Write, SignsGrants: c.SignsGrants, Admin: c.Admin, Metrics: c.Metrics,
 		ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID) || g.Grants.Revoked(apikey.RootID(c.Version)),
 	}
 }

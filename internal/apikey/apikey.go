@@ -63,6 +63,7 @@ type Claims struct {
 	Write       Scope  `json:"write,omitempty"`
 	SignsGrants bool   `json:"signs_grants,omitempty"`
 	Admin       bool   `json:"admin,omitempty"`
+	Metrics     bool   `json:"metrics,omitempty"`
 	ExpiresMs   int64  `json:"expires_unix_ms"`
 }
 
@@ -78,7 +79,7 @@ func (c *Claims) MayWrite(namespace string) bool { return c.Admin || c.Write.Has
 func (c *Claims) Identity() *certs.Identity {
 	who := &certs.Identity{
 		ID: c.ID, Role: certs.User, Name: c.Name, Expires: time.UnixMilli(c.ExpiresMs),
-		IsKey: true, Root: RootID(c.Version), Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants,
+		IsKey: true, Root: RootID(c.Version), Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants, Metrics: c.Metrics,
 	}
 	if c.Admin {
 		who.Role = certs.Admin
@@ -93,8 +94,11 @@ func (c *Claims) Check() error {
 		return fmt.Errorf("name: give one of up to %d bytes, with no slash and no space", maxName)
 	}
 	namespaces := slices.Concat(c.Read, c.Write)
-	if c.Admin == (len(namespaces) > 0) {
-		return errors.New("give namespaces to read or to write, or make an admin's key, but not both")
+	if c.Admin && len(namespaces) > 0 {
+		return errors.New("an admin's key has every namespace, so give it none")
+	}
+	if !c.Admin && !c.Metrics && len(namespaces) == 0 {
+		return errors.New("give namespaces to read or to write")
 	}
 	for _, namespace := range namespaces {
 		if namespace == "" || strings.ContainsAny(strings.TrimSuffix(namespace, "*"), "/*\x00") {

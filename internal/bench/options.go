@@ -26,6 +26,8 @@ type Options struct {
 	ClusterFile string
 	Local       local.Options
 	CacheMiB    int
+	// Authority is the directory of a given cluster's authority, which Workload.Grants needs.
+	Authority string
 
 	// Layers is the size of the catalog. If it is 0, any catalog that an earlier
 	// run has loaded will do.
@@ -70,6 +72,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("workers: use 1 to %d on all machines together", frontierBlock)
 	case o.Parts > 1 && (o.ClusterFile == "" || o.StartAt.IsZero() || o.FindCapacity || o.Scenario != nil):
 		return errors.New("part: it needs --cluster and --start-at, and runs the standard workload at one rate")
+	case o.Workload.Grants && o.ClusterFile != "" && o.Authority == "":
+		return errors.New("grants: with --cluster, name the directory of its authority with --authority-dir")
 	case o.FindCapacity && o.Scenario != nil:
 		return errors.New("find-capacity: a scenario runs at one rate")
 	}

@@ -79,6 +79,7 @@ type Setting struct {
 	ReadsAsked  float64 `json:"read_share_asked"`
 	HotShare    float64 `json:"hot_share,omitempty"`
 	HotByName   bool    `json:"hot_by_name,omitempty"`
+	Grants      bool    `json:"grants,omitempty"`
 	Holds       int     `json:"lasting_holds"`
 	Collector   bool    `json:"collector"`
 	TokenWindow string  `json:"token_window"`
@@ -95,7 +96,7 @@ func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
 	return Setting{
 		Seed: f.Seed, RealLayers: f.RealLayers(), Filler: f.FillerLayers(),
 		PinShare: w.PinShare, Holders: w.Holders, Holds: w.Holds, Collector: w.Collector, TokenWindow: w.TokenWindow.String(),
-		Clients: max(w.Clients, t.Workers*t.Parts), ReadsAsked: w.ReadShare, HotShare: w.HotShare, HotByName: w.HotByName,
+		Clients: max(w.Clients, t.Workers*t.Parts), ReadsAsked: w.ReadShare, HotShare: w.HotShare, HotByName: w.HotByName, Grants: w.Grants,
 		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
 		Setup: int(setup.Seconds()),
 	}

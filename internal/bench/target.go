@@ -23,7 +23,9 @@ type target struct {
 	nodes  []string
 	stores []config.Store
 	shards int
-	client *client.Client
+	// credential is an admin's, or empty if the cluster needs none.
+	credential string
+	client     *client.Client
 	// host is the holder for the work that is not the workers'.
 	host *client.Host
 
@@ -44,6 +46,7 @@ func openTarget(ctx context.Context, o Options) (*target, error) {
 
 func (t *target) connect(ctx context.Context) (err error) {
 	var file clusterfile.File
+	t.credential = os.Getenv("TIDEMARK_CREDENTIAL")
 	if t.ClusterFile != "" {
 		file, err = clusterfile.Load(t.ClusterFile)
 	} else {
@@ -56,7 +59,7 @@ func (t *target) connect(ctx context.Context) (err error) {
 	for _, s := range file.Stores() {
 		t.stores = append(t.stores, s.Store)
 	}
-	if t.client, err = client.New(client.Config{Nodes: t.nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL")}); err != nil {
+	if t.client, err = client.New(client.Config{Nodes: t.nodes, Credential: t.credential}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminPatience)
@@ -68,6 +71,11 @@ func (t *target) connect(ctx context.Context) (err error) {
 	t.shards = len(topology.Leaders)
 	if err := disposable.Claim(ctx, t.client, "bench"); err != nil {
 		return err
+	}
+	if t.Workload.Grants {
+		if err := t.setQuotas(ctx); err != nil {
+			return err
+		}
 	}
 	t.host, err = t.client.Register(ctx, "bench", ids.NewToken().String())
 	return err
@@ -92,9 +100,12 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 			c.CacheMiB = t.CacheMiB
 		}
 	}
+	t.Local.Secure = t.Workload.Grants
 	if t.own, err = local.Start(ctx, t.Local); err != nil {
 		return file, err
 	}
+	t.credential = t.own.Admin()
+	t.Authority = t.own.Authority()
 	t.say("started a cluster: %s", t.own.Path())
 	return t.own.File(), nil
 }

@@ -39,6 +39,7 @@ type Identity struct {
 	Root        string   // the ID of the root key that signed it
 	ReadOnly    []string // more namespaces
 	SignsGrants bool
+	Metrics     bool // it may scrape those of every namespace
 }
 
 const serialSize = 10

@@ -15,10 +15,21 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
+// Limits are those of each caller in a Queue.
+type Limits struct {
+	Places int
+	// MaxCalls counts the calls that wait too. Any more are refused.
+	MaxCalls int
+	// A call keeps its places for at least ShortestTurn, which limits the rate of quick calls.
+	// It loses them after LongestTurn even if it is not done, so that calls which wait for a
+	// dead shard or a slow store do not stop the caller's others.
+	ShortestTurn, LongestTurn time.Duration
+}
+
 // A Queue has the places of all callers. It is safe for concurrent use. A nil Queue has no limit.
 type Queue struct {
-	places   int64
-	maxCalls int
+	limits   Limits
+	governor *Governor
 
 	mu     sync.Mutex
 	shares map[string]*share
@@ -31,10 +42,9 @@ type share struct {
 	calls  int // guarded by Queue.mu
 }
 
-// NewQueue gives each caller so many places. Calls beyond maxCalls, counting
-// those that wait, are refused.
-func NewQueue(places, maxCalls int) *Queue {
-	return &Queue{places: int64(places), maxCalls: maxCalls, shares: map[string]*share{}}
+// NewQueue returns an empty queue. The governor may be nil.
+func NewQueue(limits Limits, governor *Governor) *Queue {
+	return &Queue{limits: limits, governor: governor, shares: map[string]*share{}}
 }
 
 // A Turn is the places that one call has. A nil Turn has none.
@@ -42,8 +52,9 @@ type Turn struct {
 	queue *Queue
 	share *share
 	cost  int64
+	began time.Time
 	timer *time.Timer
-	ended atomic.Bool
+	freed atomic.Bool
 }
 
 // Enter waits until cost of the caller's places are free, and takes them. A caller with no name has no limit.
@@ -51,15 +62,18 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 	if q == nil || caller == "" {
 		return nil, nil
 	}
+	cost = q.governor.weigh(caller, cost)
 	s := q.join(caller)
 	if s == nil {
 		return nil, api.Errorf(api.Overloaded, "too many calls of %.64s are waiting; back off and retry with the same token", caller)
 	}
-	turn := &Turn{queue: q, share: s, cost: min(int64(cost), q.places)}
+	turn := &Turn{queue: q, share: s, cost: int64(min(cost, q.limits.Places))}
 	if err := s.places.Acquire(ctx, turn.cost); err != nil {
 		q.leave(s)
 		return nil, api.Errorf(api.Overloaded, "the call was waiting behind others of %.64s: %v", caller, err)
 	}
+	turn.began = time.Now()
+	turn.timer = time.AfterFunc(q.limits.LongestTurn, turn.free)
 	return turn, nil
 }
 
@@ -69,10 +83,10 @@ func (q *Queue) join(caller string) *share {
 	defer q.mu.Unlock()
 	s := q.shares[caller]
 	if s == nil {
-		s = &share{name: caller, places: semaphore.NewWeighted(q.places)}
+		s = &share{name: caller, places: semaphore.NewWeighted(int64(q.limits.Places))}
 		q.shares[caller] = s
 	}
-	if s.calls >= q.maxCalls {
+	if s.calls >= q.limits.MaxCalls {
 		return nil
 	}
 	s.calls++
@@ -88,27 +102,29 @@ func (q *Queue) leave(s *share) {
 	}
 }
 
-// EndAfter has the turn end by itself, unless End comes first. Call it at most once, before End.
-func (t *Turn) EndAfter(d time.Duration) {
-	if t != nil {
-		t.timer = time.AfterFunc(d, t.free)
-	}
-}
-
-// End gives the places back. It may be called again.
+// End says that the call is done. It may be called again, or never.
 func (t *Turn) End() {
 	if t == nil {
 		return
 	}
-	if t.timer != nil {
-		t.timer.Stop()
+	if left := t.queue.limits.ShortestTurn - time.Since(t.began); left > 0 {
+		t.timer.Reset(left)
+		return
 	}
+	t.timer.Stop()
 	t.free()
 }
 
+// EndAfter is End for a call that is to keep its places for a while, unless it has lost them already.
+func (t *Turn) EndAfter(d time.Duration) {
+	if t != nil {
+		t.timer.Reset(d)
+	}
+}
+
 func (t *Turn) free() {
-	alreadyEnded := t.ended.Swap(true)
-	if !alreadyEnded {
+	alreadyFreed := t.freed.Swap(true)
+	if !alreadyFreed {
 		t.share.places.Release(t.cost)
 		t.queue.leave(t.share)
 	}

@@ -10,6 +10,7 @@ package grants
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -125,6 +126,22 @@ func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.Publish
 	}
 	permit.Follows, err = a.follows(ctx, req.Follows)
 	return permit, err
+}
+
+// DeleteSnapshot decides whether a user may delete a snapshot. An unknown ID is refused, because it
+// could be given to anybody's snapshot before the deletion is decided.
+func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.DeleteSnapshotRequest) error {
+	if c == nil || certs.Role(req.Caller.GetRole()) != certs.User || slices.Contains(req.Caller.Write, "*") {
+		return nil
+	}
+	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: req.Snapshot})
+	if err != nil {
+		return err
+	}
+	if !apikey.Scope(req.Caller.Write).Has(snapshot.Namespace) {
+		return api.Errorf(api.PermissionDenied, "the user %q may delete only in the namespaces %q", req.Caller.Name, req.Caller.Write)
+	}
+	return nil
 }
 
 // Seal decides whether the caller may seal a layer.

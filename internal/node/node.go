@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/fair"
 	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/keyring"
 	"github.com/tidemark/tidemark/internal/server"
@@ -45,6 +46,7 @@ type node struct {
 	// These are nil on a node without authentication.
 	credential *certs.Credential
 	guard      *access.Guard
+	governor   *fair.Governor
 }
 
 // Run serves until ctx ends or the node cannot go on.
@@ -89,6 +91,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.guard = access.New(access.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 		})
+		n.governor = fair.NewGovernor()
 		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)

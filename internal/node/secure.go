@@ -37,6 +37,7 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 	s.TLSConfig = n.credential.ServerTLS()
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)
+		go n.governor.Run(ctx)
 		go n.watchCredential(ctx)
 		return s.ServeTLS(listener, "", "")
 	}

@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/access"
@@ -58,7 +57,7 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	mount(api.NewPeerServiceHandler(services, options))
 
 	console.Mount(mux)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.Handle("GET /metrics", serveMetrics(registry))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.Handle("GET /readyz", r.readiness(rejoined))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

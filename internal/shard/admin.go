@@ -85,7 +85,7 @@ func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	first, err := linking(ctx, s, "", func(tx *catalog.Tx, answer catalog.LinkAnswer) (uint64, error) {
+	first, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (uint64, error) {
 		return tx.LoadFiller(request, parent, batch, answer)
 	})
 	return &api.LoadFillerResponse{FirstSerial: first}, err

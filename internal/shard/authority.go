@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -62,17 +63,16 @@ func (s *Shard) forwardedPermit(forward *api.AddForwardedRequest) (grants.Permit
 
 // NewNamespaceQueue returns the queue for Shard.Namespaces. One namespace has enough places for 25,000
 // requests a second if a commit takes 10 ms. Those that wait must fit well within the server's limit for a shard.
-func NewNamespaceQueue() *fair.Queue { return fair.NewQueue(256, 1024) }
+func NewNamespaceQueue(governor *fair.Governor) *fair.Queue {
+	return fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor)
+}
 
-// decideInTurn is decide for a request that counts against a tenant's share of the arbiter.
-func decideInTurn[T any](ctx context.Context, s *Shard, tenant string, f func(*catalog.Tx) (T, error)) (T, error) {
-	turn, err := s.Namespaces.Enter(ctx, tenant, 1)
-	if err != nil {
-		var none T
-		return none, err
+// pinCost is in places of that queue, where a new layer costs one.
+func pinCost(req *api.PinRequest) int {
+	if req.Presign && !req.PackUrls {
+		return 4
 	}
-	defer turn.End()
-	return decide(ctx, s, f)
+	return 1
 }
 
 // tenantOf says whose share a request counts against. That is never a namespace that it

@@ -28,11 +28,16 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	s.Arbiter.Committed().PreparePin(pin)
 	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
 	applyPermit(&pin.Request, permit, denied)
-	return s.pin(ctx, req, tenantOf(req.Caller, permit, denied), func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
+	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), pinCost(req))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
 
-func (s *Shard) pin(ctx context.Context, req *api.PinRequest, tenant string, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
-	hold, err := decideInTurn(ctx, s, tenant, grant)
+func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
+	hold, err := decide(ctx, s, grant)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,12 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
 	applyPermit(&add.Request, permit, denied)
 	s.setPayer(ctx, &add, permit)
-	added, err := decideWithinQuota(ctx, s, tenantOf(req.Caller, permit, denied), func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
+	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), len(add.Specs))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +48,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		}
 		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
 		forwardPermit(forward, permit, denied)
+		turn.End() // it takes another there
 		return s.Peers.AddForwarded(ctx, forward)
 	}
 	return s.addedReply(ctx, req, added)
@@ -89,7 +95,7 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 	if f.err != nil {
 		return nil, f.err
 	}
-	return sealing(ctx, s, id, "", func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
+	return sealing(ctx, s, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
 		return &api.SealResponse{}, tx.Seal(id, verdicts)
 	})
 }
@@ -97,11 +103,11 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 // sealing asks the store about the open part of a chain, and then decides.
 // It decides even if the store has failed, because a retry must get its first
 // answer whatever has happened to the layer or the store since (I8).
-func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, tenant string, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
+func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
 	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	verdicts, storeErr := s.Store.Verify(storeCtx, s.Arbiter.Committed().Unsealed(head))
-	result, err := decideWithinQuota(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
 	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
 		err = fmt.Errorf("%w: %v", err, storeErr)
 	}

@@ -20,7 +20,12 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	permit, denied := s.forwardedPermit(req)
 	applyPermit(&add.Request, permit, denied)
 	s.setPayer(ctx, &add, permit)
-	added, err := linking(ctx, s, tenantOf(req.Request.Caller, permit, denied), func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
+	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Request.Caller, permit, denied), len(add.Specs))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})
 	if err != nil {
@@ -31,12 +36,12 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 
 // linking decides a request that may need a link. Each time the decision
 // names a pending link, it makes that link's pin, and decides again.
-func linking[T any](ctx context.Context, s *Shard, tenant string, f func(*catalog.Tx, catalog.LinkAnswer) (T, error)) (T, error) {
+func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.LinkAnswer) (T, error)) (T, error) {
 	const attempts = 4 // more than two only if links die under the request
 	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
 		answer := last
-		result, err := decideWithinQuota(ctx, s, tenant, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
+		result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
 		need, pending := errors.AsType[catalog.NeedLink](err)
 		if !pending || attempt == attempts {
 			return result, err
@@ -78,7 +83,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.pin(ctx, &api.PinRequest{}, "", func(tx *catalog.Tx) (catalog.Hold, error) {
+	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (catalog.Hold, error) {
 		if req.ForChild {
 			return tx.PinForNewLink(pin)
 		}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,14 +45,18 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		tx.Actor = publisher
 		return tx.Publish(publish, verdicts)
 	}
-	tenant := tenantOf(req.Caller, permit, denied)
+	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), 1)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
 	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
-		return publishReply(decideInTurn(ctx, s, tenant, func(tx *catalog.Tx) (catalog.Snapshot, error) { return decision(tx, nil) }))
+		return publishReply(decide(ctx, s, func(tx *catalog.Tx) (catalog.Snapshot, error) { return decision(tx, nil) }))
 	}
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
-	return publishReply(sealing(ctx, s, publish.Head, tenant, decision))
+	return publishReply(sealing(ctx, s, publish.Head, decision))
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of
@@ -87,6 +92,9 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		return nil, f.err
 	}
 	_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
+	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s}, req); denied != nil {
+		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
+	}
 	checkExpiry := s.sameExpiry(ctx, id, req.ReplacedBy)
 	var last uint64
 	for range raceAttempts {

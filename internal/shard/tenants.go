@@ -22,18 +22,17 @@ type Reserver interface {
 	Reserve(ctx context.Context, wants []tenants.Want, use func(denied *tenants.Exceeded)) error
 }
 
-// decideWithinQuota is decideInTurn for a request that a quota may refuse. Most need no room
+// decideWithinQuota is decide for a request that a quota may refuse. Most need no room
 // from shard 0, and take one decision.
-func decideWithinQuota[T any](ctx context.Context, s *Shard, tenant string, f func(*catalog.Tx) (T, error)) (T, error) {
+func decideWithinQuota[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than one only if other requests take the room first
-	result, err := decideInTurn(ctx, s, tenant, f)
+	result, err := decide(ctx, s, f)
 	for range attempts {
 		need, undecided := errors.AsType[*tenants.NeedRoom](err)
 		if !undecided || s.Reserver == nil {
 			break
 		}
 		failure := s.Reserver.Reserve(ctx, need.Wants, func(denied *tenants.Exceeded) {
-			// It has had its turn, and other tenants' reservations wait for this decision.
 			result, err = decide(ctx, s, func(tx *catalog.Tx) (T, error) {
 				tx.NoRoom = denied
 				return f(tx)

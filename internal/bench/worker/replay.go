@@ -42,7 +42,7 @@ func (w *worker) sometimes(what string, again replay) {
 func (w *worker) replayPin(p *pin) replay {
 	return func(ctx context.Context) (wrong, err error) {
 		before := p.release.load()
-		answer, err := w.anyClient().Raw().Pin(ctx, p.hold.Request())
+		answer, err := w.actingFor(p.host).Raw().Pin(ctx, p.hold.Request())
 		wrong = checkHoldReplay(answer.GetHold(), p.hold.ID(), p.hold.Head(), before, p.release.load())
 		switch {
 		case wrong != nil:
@@ -55,11 +55,11 @@ func (w *worker) replayPin(p *pin) replay {
 	}
 }
 
-func (w *worker) replayAdd(d *client.Draft, layers []forest.Layer, release *sharedProgress) replay {
+func (w *worker) replayAdd(host *client.Host, d *client.Draft, layers []forest.Layer, release *sharedProgress) replay {
 	request, id, head := d.Request(), d.ID(), d.Head()
 	return func(ctx context.Context) (wrong, err error) {
 		before := release.load()
-		answer, err := w.anyClient().Raw().AddLayers(ctx, request)
+		answer, err := w.actingFor(host).Raw().AddLayers(ctx, request)
 		if wrong = checkHoldReplay(answer.GetHold(), id, head, before, release.load()); wrong == nil {
 			wrong = checkLayers(answer.Layers, head, request.Parent, layers, anyState)
 		}
@@ -67,10 +67,10 @@ func (w *worker) replayAdd(d *client.Draft, layers []forest.Layer, release *shar
 	}
 }
 
-func (w *worker) replayPublish(request *api.PublishRequest, s *snapshot) replay {
+func (w *worker) replayPublish(host *client.Host, request *api.PublishRequest, s *snapshot) replay {
 	return func(ctx context.Context) (wrong, err error) {
 		before := w.snapshots.deletion(s)
-		answer, err := w.anyClient().Raw().Publish(ctx, request)
+		answer, err := w.actingFor(host).Raw().Publish(ctx, request)
 		got := answer.GetSnapshot()
 		if got.GetId() != s.id || got.GetHead() != request.Head {
 			return fmt.Errorf("it has the snapshot %s of %s instead of %s of %s", got.GetId(), got.GetHead(), s.id, request.Head), err

@@ -54,7 +54,7 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 	if why == hot && w.Workload.HotByName {
 		target = HotName
 	}
-	hold, err := host.Pin(ctx, target)
+	hold, err := w.scheduler.pin(ctx, host, target)
 	if shard, ok := ids.ShardOf(s.id); ok {
 		w.log.pinned(intended, shard, time.Since(intended))
 	}
@@ -105,7 +105,7 @@ func (w *worker) shutDown(p *pin) {
 		w.read(p.hold)
 	}
 	dropped := time.Now()
-	w.release(p.hold.ID(), p.hold.Release, &p.release)
+	w.release(p.host, p.hold.ID(), p.hold.Release, &p.release)
 	w.watch(w.snapshots.unpin(p.snapshot), dropped)
 }
 
@@ -138,12 +138,12 @@ func (w *worker) read(hold *client.Hold) {
 	}
 }
 
-func (w *worker) release(id string, release func(context.Context) error, state *sharedProgress) {
+func (w *worker) release(host *client.Host, id string, release func(context.Context) error, state *sharedProgress) {
 	state.store(sent)
 	if w.insist("release of "+id, release) {
 		state.store(acknowledged)
 		w.sometimes("a release", func(ctx context.Context) (wrong, err error) {
-			_, err = w.anyClient().Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
+			_, err = w.actingFor(host).Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
 			return nil, err
 		})
 	}
@@ -154,12 +154,14 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	sources := FreshLayers(1 + rand.IntN(2))
 	s := &snapshot{old: -1}
 	host, parent := w.hosts[rand.IntN(len(w.hosts))], ""
+	var on *client.Hold
 	if p := w.buildOn(len(sources)); p != nil {
 		defer p.builders.Done()
 		host, parent, s.parent = p.host, p.hold.Head(), p.snapshot
+		on = p.hold
 	}
 	w.log.count(intended, score.Requests)
-	draft, err := host.AddLayersIn(ctx, Namespace, parent, sources...)
+	draft, err := w.scheduler.addLayers(ctx, host, on, sources)
 	w.answered(intended, score.Add, "add on "+parent, err)
 	if err != nil {
 		w.log.time(intended, score.Publish, Timeout)
@@ -174,7 +176,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 		w.violation("add on "+parent, err)
 		return
 	}
-	w.sometimes("an add", w.replayAdd(draft, s.layers, &release))
+	w.sometimes("an add", w.replayAdd(host, draft, s.layers, &release))
 
 	published, err := draft.Publish(ctx, Namespace, nil)
 	w.answered(intended, score.Publish, "publish of "+draft.Head(), err)
@@ -185,9 +187,9 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 		published, err = draft.Publish(w.ctx, Namespace, nil)
 	}
 	if err == nil {
-		w.adopt(s, draft, published)
+		w.adopt(host, s, draft, published)
 	}
-	go w.release(draft.ID(), draft.Release, &release)
+	go w.release(host, draft.ID(), draft.Release, &release)
 }
 
 // buildOn returns a running VM, which stays until the caller is done. It
@@ -207,7 +209,7 @@ func (w *worker) buildOn(layers int) *pin {
 }
 
 // adopt makes a new snapshot one of those that are pinned, and has one deleted for it.
-func (w *worker) adopt(s *snapshot, draft *client.Draft, published *api.Snapshot) {
+func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, published *api.Snapshot) {
 	if published.GetId() == "" || published.Head != draft.Head() || published.Namespace != Namespace {
 		w.violation("publish of "+draft.Head(), fmt.Errorf("the answer is {%v}", published))
 		return
@@ -215,7 +217,7 @@ func (w *worker) adopt(s *snapshot, draft *client.Draft, published *api.Snapshot
 	s.id, s.born = published.Id, time.Now()
 	// The first layer is the last to go.
 	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0])
-	w.sometimes("a publish", w.replayPublish(draft.PublishRequest(), s))
+	w.sometimes("a publish", w.replayPublish(host, draft.PublishRequest(), s))
 	if old := w.snapshots.add(s, chance(doomedShare)); old != nil {
 		go w.sendDelete(old.id)
 		return
@@ -251,7 +253,7 @@ func (w *worker) delete(s *snapshot) {
 
 func (w *worker) sendDelete(id string) bool {
 	w.log.count(time.Now(), score.Deletes)
-	send := func(ctx context.Context) error { return w.anyClient().DeleteSnapshot(ctx, id) }
+	send := func(ctx context.Context) error { return w.deleter().DeleteSnapshot(ctx, id) }
 	done := w.insist("delete of "+id, send)
 	w.sometimes("a delete", func(ctx context.Context) (wrong, err error) { return nil, send(ctx) })
 	return done

@@ -11,7 +11,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -31,6 +30,9 @@ type Setup struct {
 	Stores   []config.Store
 	Forest   *forest.Forest
 	Workload Workload
+	// Credential is an admin's, if the cluster needs one. With Workload.Grants, Authority
+	// is the directory from which to issue the hosts' certificates.
+	Credential, Authority string
 	// It is worker Index of Count, on all machines.
 	Index, Count int
 	// Frontier is where in the forest's order the earlier runs' deletions end.
@@ -72,6 +74,7 @@ type worker struct {
 	Setup
 	ctx       context.Context // ends with the run
 	clients   []*client.Client
+	scheduler *scheduler // nil without grants
 	buckets   []store.Bucket
 	hosts     []*client.Host
 	snapshots *population
@@ -104,6 +107,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 			paces <- p
 		}
 	}()
+	defer func() { w.scheduler.close() }()
 	if err := w.connect(); err != nil {
 		return err
 	}
@@ -145,8 +149,19 @@ func (w *worker) connect() (err error) {
 		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
 	}}
 	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
+	if w.Workload.Grants {
+		w.scheduler, err = newScheduler(w.ctx, w.Setup)
+		if err != nil {
+			return err
+		}
+	}
 	for i := range w.clients {
-		w.clients[i], err = client.New(client.Config{Nodes: w.Nodes, Credential: os.Getenv("TIDEMARK_CREDENTIAL"), StoreHTTP: storeHTTP})
+		config := client.Config{Nodes: w.Nodes, Credential: w.Credential, StoreHTTP: storeHTTP}
+		if w.scheduler == nil {
+			w.clients[i], err = client.New(config)
+		} else {
+			w.clients[i], err = w.scheduler.newMachine(w.Authority, fmt.Sprintf("bench-machine-%d", w.Index+i*w.Count), config)
+		}
 		if err != nil {
 			return err
 		}
@@ -154,7 +169,7 @@ func (w *worker) connect() (err error) {
 	return nil
 }
 
-// anyClient is for deletions and replays, which any host may send.
+// anyClient is for deletions and replays, which any client may send unless there are grants.
 func (w *worker) anyClient() *client.Client {
 	return w.clients[rand.IntN(len(w.clients))]
 }
@@ -167,7 +182,8 @@ func (w *worker) settleIn() error {
 	w.hosts = make([]*client.Host, max(1, w.share(w.Workload.Holders)))
 	boot := fmt.Sprintf("%016x", rand.Uint64())
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
-		w.hosts[i], err = w.clients[i%len(w.clients)].Register(ctx, fmt.Sprintf("bench-%d", w.Index+i*w.Count), boot)
+		c := w.clients[i%len(w.clients)]
+		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
 		return err
 	})
 	if err != nil {
@@ -175,7 +191,7 @@ func (w *worker) settleIn() error {
 	}
 	return Each(w.ctx, w.share(w.Workload.Holds), setupCalls, func(ctx context.Context, i int) error {
 		s, _ := w.snapshots.pick()
-		hold, err := w.hosts[i%len(w.hosts)].Pin(ctx, s.id)
+		hold, err := w.scheduler.pin(ctx, w.hosts[i%len(w.hosts)], s.id)
 		if err == nil {
 			err = CheckChain(hold.Chain(), hold.Head(), w.snapshots.chain(s))
 		}
@@ -292,9 +308,9 @@ func (w *worker) tidy(ctx context.Context) error {
 	}
 	return errors.Join(
 		Each(ctx, len(doomed), setupCalls, func(ctx context.Context, i int) error {
-			return w.anyClient().DeleteSnapshot(ctx, doomed[i])
+			return w.deleter().DeleteSnapshot(ctx, doomed[i])
 		}),
 		Each(ctx, len(hosts), setupCalls, func(ctx context.Context, i int) error {
-			return w.anyClient().Fence(ctx, hosts[i].ID(), "the benchmark has ended")
+			return w.actingFor(hosts[i]).Fence(ctx, hosts[i].ID(), "the benchmark has ended")
 		}))
 }

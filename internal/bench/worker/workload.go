@@ -46,6 +46,9 @@ type Workload struct {
 	HotShare  float64
 	HotByName bool
 
+	// Grants makes each client a host with a certificate of its own, which needs a grant for each pin.
+	Grants bool
+
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
 	ReplayAfter time.Duration

@@ -84,6 +84,8 @@ export interface ApiKey {
   /** when it is created, 0 means in a year */
   expiresUnixMs: number;
   revoked: boolean;
+  /** /metrics shows it the usage of every namespace */
+  metrics: boolean;
 }
 
 /** Who is calling. The first node that a request reaches fills this in for the others, and

@@ -214,6 +214,7 @@ const schema: Schema = {
     admin: { type: "boolean" },
     expiresUnixMs: { type: "number" },
     revoked: { type: "boolean" },
+    metrics: { type: "boolean" },
   },
   Caller: {
     credential: { type: "string" },

@@ -72,6 +72,8 @@ class ApiKey:
     expires_unix_ms: int = 0
     """when it is created, 0 means in a year"""
     revoked: bool = False
+    metrics: bool = False
+    """/metrics shows it the usage of every namespace"""
 
 
 @dataclass(frozen=True, kw_only=True)

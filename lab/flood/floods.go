@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/trunk"
+)
+
+// An attacker is one machine's connection to one node. It never backs off.
+type attacker struct {
+	machine
+	stage
+	hold  *client.Hold
+	trunk *trunk.Client
+	json  api.RepositoryServiceClient
+	user  api.RepositoryServiceClient
+}
+
+type flood struct {
+	machines int
+	// atOnce is how many calls each machine keeps in progress on each node.
+	atOnce int
+	call   func(attacker, context.Context) error
+}
+
+var floods = map[string]flood{
+	"none":      {},
+	"pins":      {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+	"json":      {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
+	"adds":      {1, 500, attacker.addMany},
+	"refused":   {1, 2000, attacker.delete},
+	"ungranted": {1, 2000, attacker.pinWithNoGrant},
+	"topology":  {1, 2000, attacker.topology},
+	"listings":  {1, 100, attacker.list},
+	"tenant":    {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+}
+
+// pin asks for the largest reply, with a URL for each layer.
+func (a attacker) pin(ctx context.Context, node api.RepositoryServiceClient) error {
+	pinned, err := node.Pin(ctx, &api.PinRequest{
+		Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.hold.Head()},
+		CitedHolds: []string{a.hold.ID()}, Presign: true,
+	})
+	if err == nil {
+		_, err = node.Release(ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+	}
+	return err
+}
+
+func (a attacker) addMany(ctx context.Context) error {
+	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: a.ID(), CitedHolds: []string{a.hold.ID()}, Presign: true}
+	for _, source := range layers(60) {
+		req.Layers = append(req.Layers, source.Spec)
+	}
+	added, err := a.trunk.AddLayers(ctx, req)
+	if err == nil {
+		_, err = a.trunk.Release(ctx, &api.ReleaseRequest{Hold: added.Hold.Id})
+	}
+	return err
+}
+
+func (a attacker) delete(ctx context.Context) error {
+	_, err := a.trunk.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: a.Snapshot})
+	return err
+}
+
+func (a attacker) pinWithNoGrant(ctx context.Context) error {
+	_, err := a.trunk.Pin(ctx, &api.PinRequest{Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
+	return err
+}
+
+func (a attacker) topology(ctx context.Context) error {
+	_, err := a.trunk.GetTopology(ctx, &api.GetTopologyRequest{})
+	return err
+}
+
+func (a attacker) list(ctx context.Context) error {
+	_, err := a.user.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Namespace, PageSize: 1000, Sizes: true})
+	return err
+}
+
+func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
+	m, err := s.newHost(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hold, err := s.schedule(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	var asHost, asUser *http.Client
+	asHost, err = m.config.HTTP()
+	if err != nil {
+		return nil, err
+	}
+	asUser, err = s.asUser().HTTP()
+	if err != nil {
+		return nil, err
+	}
+	var attackers []attacker
+	for _, url := range s.Nodes {
+		a := attacker{
+			machine: m, stage: s, hold: hold, trunk: trunk.NewClient(url, asHost),
+			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
+			user: api.NewRepositoryServiceClient(asUser, url),
+		}
+		_ = a.topology(ctx) // this opens the trunk
+		attackers = append(attackers, a)
+	}
+	return attackers, nil
+}
+
+// runFlood prints how many answers of each kind it got in a second.
+func runFlood(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, *duration)
+	defer cancel()
+	var s stage
+	if err := json.NewDecoder(os.Stdin).Decode(&s); err != nil {
+		return err
+	}
+	f, known := floods[*child]
+	if !known {
+		return fmt.Errorf("there is no flood called %q", *child)
+	}
+	var attackers []attacker
+	for range f.machines {
+		more, err := s.newAttackers(ctx)
+		if err != nil {
+			return err
+		}
+		attackers = append(attackers, more...)
+	}
+	time.Sleep(200 * time.Millisecond) // for the trunks
+	var mu sync.Mutex
+	answers := map[api.Reason]int{}
+	var callers sync.WaitGroup
+	began := time.Now()
+	for _, a := range attackers {
+		for range f.atOnce {
+			callers.Go(func() {
+				for err := f.call(a, ctx); ctx.Err() == nil; err = f.call(a, ctx) {
+					mu.Lock()
+					answers[api.ReasonOf(err)]++
+					mu.Unlock()
+				}
+			})
+		}
+	}
+	<-ctx.Done()
+	seconds := time.Since(began).Seconds()
+	callers.Wait()
+	for reason, count := range answers {
+		if reason == "" {
+			reason = "ok"
+		}
+		fmt.Printf("%s %.0f  ", string(reason), float64(count)/seconds)
+	}
+	fmt.Println()
+	return nil
+}

@@ -1,0 +1,237 @@
+// Flood measures how far one busy host or tenant delays another. It starts a cluster with
+// grants, has a quiet tenant pin and add layers at a fixed rate, and runs one flood after
+// another in a process of its own. Give the nodes few cores, or no flood can fill them:
+//
+//	go run ./lab/flood -binary bin/tidemark -node-cores 2
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+var (
+	binary    = flag.String("binary", "bin/tidemark", "the nodes' program")
+	nodeCores = flag.String("node-cores", "2", "GOMAXPROCS for each node")
+	duration  = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
+	names     = flag.String("floods", "none,pins,json,adds,refused,ungranted,topology,listings,tenant,none", "the floods to run")
+	child     = flag.String("child", "", "run this flood, on the stage that is on standard input")
+)
+
+// quietRate is how many sandboxes the quiet tenant starts each second.
+const quietRate = 100
+
+// A stage has all that a tenant's processes need.
+type stage struct {
+	Nodes     []string
+	Authority string
+	Dir       string
+	Namespace string
+	APIKey    string
+	// Snapshot is the tenant's own, and 58 layers deep.
+	Snapshot string
+}
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	run := measureAll
+	if *child != "" {
+		run = runFlood
+	}
+	if err := run(ctx); err != nil {
+		log.Print(err)
+		os.Exit(1)
+	}
+}
+
+func measureAll(ctx context.Context) (err error) {
+	dir, err := os.MkdirTemp("", "tidemark-flood-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	os.Setenv("GOMAXPROCS", *nodeCores)
+	cluster, err := local.Start(ctx, local.Options{Binary: *binary, Dir: dir, Nodes: 3, Shards: 4, Secure: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	quiet, err := newStage(ctx, cluster, dir, "quiet")
+	if err != nil {
+		return err
+	}
+	busy, err := newStage(ctx, cluster, dir, "busy")
+	if err != nil {
+		return err
+	}
+	host, err := quiet.newHost(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%-10s %9s %9s %7s  %s\n", "flood", "p50 ms", "p99 ms", "failed", "the flood's answers each second")
+	for name := range strings.SplitSeq(*names, ",") {
+		if err := measureBeside(ctx, name, busy, quiet, host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newStage(ctx context.Context, cluster *local.Cluster, dir, namespace string) (stage, error) {
+	s := stage{Nodes: cluster.File().URLs(), Authority: cluster.Authority(), Dir: dir, Namespace: namespace}
+	admin, err := client.Config{Credential: cluster.Admin()}.HTTP()
+	if err != nil {
+		return s, err
+	}
+	key := &api.ApiKey{Name: namespace, Write: []string{namespace}, SignsGrants: true}
+	made, err := api.NewAccessServiceClient(admin, s.Nodes[0]).CreateApiKey(ctx, &api.CreateApiKeyRequest{Key: key})
+	if err != nil {
+		return s, err
+	}
+	s.APIKey = made.Secret
+	user, err := client.New(s.asUser())
+	if err != nil {
+		return s, err
+	}
+	defer user.Close(ctx)
+	host, err := user.Register(ctx, "setup", "1")
+	if err != nil {
+		return s, err
+	}
+	draft, err := host.AddLayers(ctx, "", layers(58)...)
+	if err != nil {
+		return s, err
+	}
+	const listed = 1000 // a full page
+	for i := range listed {
+		snapshot, err := draft.Publish(ctx, "", map[string]string{"copy": fmt.Sprint(i)})
+		if err != nil {
+			return s, err
+		}
+		s.Snapshot = snapshot.Id
+	}
+	return s, draft.Release(ctx)
+}
+
+func layers(n int) []client.Source {
+	return slices.Repeat([]client.Source{client.Bytes("disk", []byte("flood"))}, n)
+}
+
+func (s stage) asUser() client.Config {
+	return client.Config{Nodes: s.Nodes, APIKey: s.APIKey, Authority: filepath.Join(s.Authority, certs.PublicFile)}
+}
+
+// A machine is a host with a certificate of its own.
+type machine struct {
+	*client.Host
+	name   string
+	config client.Config
+}
+
+func (s stage) newHost(ctx context.Context) (machine, error) {
+	m := machine{name: fmt.Sprint(s.Namespace, time.Now().UnixNano())}
+	m.config = client.Config{Nodes: s.Nodes, Credential: filepath.Join(s.Dir, m.name+".pem")}
+	if _, err := certs.Issue(s.Authority, certs.Order{Role: certs.Host, Name: m.name}, m.config.Credential); err != nil {
+		return m, err
+	}
+	c, err := client.New(m.config)
+	if err != nil {
+		return m, err
+	}
+	m.Host, err = c.Register(ctx, m.name, "1")
+	return m, err
+}
+
+// schedule pins the tenant's snapshot on a machine.
+func (s stage) schedule(ctx context.Context, m machine) (*client.Hold, error) {
+	signer, err := client.NewSigner(s.APIKey)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := signer.Sign(client.Grant{Host: m.name, Snapshot: s.Snapshot, Namespace: s.Namespace, Deadline: time.Now().Add(time.Hour)})
+	if err != nil {
+		return nil, err
+	}
+	return m.WithGrant(grant).Pin(ctx, s.Snapshot)
+}
+
+func measureBeside(ctx context.Context, name string, busy, quiet stage, host machine) error {
+	const rampUp = 2 * time.Second
+	setting, err := json.Marshal(busy)
+	if err != nil {
+		return err
+	}
+	var answers strings.Builder
+	flood := exec.CommandContext(ctx, os.Args[0], "-child", name, "-duration", (rampUp + *duration).String())
+	flood.Env = append(os.Environ(), "GOMAXPROCS=4")
+	flood.Stdin = strings.NewReader(string(setting))
+	flood.Stdout = &answers
+	flood.Stderr = os.Stderr
+	if err := flood.Start(); err != nil {
+		return err
+	}
+	time.Sleep(rampUp)
+	took, failed := quiet.measure(ctx, host)
+	if err := flood.Wait(); err != nil {
+		return err
+	}
+	percentile := func(p int) float64 { return took[len(took)*p/100].Seconds() * 1000 }
+	fmt.Printf("%-10s %9.1f %9.1f %7d  %s", name, percentile(50), percentile(99), failed, &answers)
+	return nil
+}
+
+// measure returns the sorted times of pins and of AddLayers. It is an open loop, and a pin counts from when it was due.
+func (s stage) measure(ctx context.Context, m machine) (took []time.Duration, failed int) {
+	var mu sync.Mutex
+	record := func(since time.Time, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		took = append(took, time.Since(since))
+		if err != nil {
+			failed++
+		}
+	}
+	var sandboxes sync.WaitGroup
+	began := time.Now()
+	for due := began; due.Sub(began) < *duration; due = due.Add(time.Second / quietRate) {
+		time.Sleep(time.Until(due))
+		sandboxes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+			defer cancel()
+			hold, err := s.schedule(ctx, m)
+			record(due, err)
+			if err != nil {
+				return
+			}
+			defer hold.Release(ctx)
+			sent := time.Now()
+			draft, err := m.Citing(hold.ID()).AddLayers(ctx, hold.Head(), layers(1)...)
+			record(sent, err)
+			if err == nil {
+				_ = draft.Release(ctx) // the SDK goes on trying
+			}
+		})
+	}
+	sandboxes.Wait()
+	slices.Sort(took)
+	return took, failed
+}
