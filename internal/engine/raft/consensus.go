@@ -1,7 +1,7 @@
 package raft
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"io"
 	"log"
@@ -47,11 +47,11 @@ type consensus struct {
 
 	// quiet is set while Raft takes an acknowledgement. It then sends empty messages only to
 	// spread the news of a commit, which the next entries or the next pulse bring as well.
-	quiet         bool
-	hadQuorum     time.Time
-	stood         *candidacy // its last
-	transferBegan time.Time
-	rebuilding    map[uint64]bool // the followers to which rows are being sent
+	quiet      bool
+	hadQuorum  time.Time
+	stood      *candidacy      // its last
+	handover   *handover       // or nil
+	rebuilding map[uint64]bool // the followers to which rows are being sent
 }
 
 // heldMessages wait until the log is durable up to end.
@@ -66,7 +66,7 @@ type proposal struct {
 	done chan rows.Result // with room for the result
 }
 
-// A task is a committed entry on its way to the rows.
+// A task is an entry on its way to the log, or from there to the rows.
 type task struct {
 	entry *pb.Entry
 	done  chan rows.Result // or nil
@@ -143,7 +143,13 @@ func (r *replica) receive(m *pb.Message) {
 	r.drive(func() {
 		if m.GetTo() == r.id && r.allow(m) {
 			r.quiet = m.GetType() == pb.MsgAppResp && !m.GetReject()
+			leader, term := r.follows()
 			r.step(m)
+			// A follower with a later term deposes a leader, but may be unable to win: it has just passed
+			// the gate, or it stood too late in a handover. The others then need not wait for a timeout.
+			if leader == r.id && m.GetTerm() > term && m.GetType() == pb.MsgAppResp {
+				r.stand()
+			}
 		}
 	})
 }
@@ -343,37 +349,68 @@ func (r *replica) apply(stop <-chan struct{}) error {
 	}
 }
 
-var errHandingOver = errors.New("the leader is handing over")
-
 // propose appends an entry, of which it keeps nothing, if the replica leads in this term.
-// Nothing ever comes on the channel if another entry takes its place.
+// Nothing ever comes on the channel if the term ends first.
 func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, error) {
 	var done chan rows.Result
-	err := errNotLeading
 	r.drive(func() {
 		if *r.leader.Load() != (leadership{r.id, term}) {
 			return
 		}
-		last, _ := r.log.LastIndex() // it cannot fail
-		if r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.id, Entries: []*pb.Entry{entry}}) != nil {
-			err = fmt.Errorf("%w: %w", errNotLeading, errHandingOver)
+		done = make(chan rows.Result, 1)
+		if r.handover != nil {
+			r.handover.waiting = append(r.handover.waiting, task{&pb.Entry{Type: entry.Type, Data: bytes.Clone(entry.GetData())}, done})
 			return
 		}
-		done = make(chan rows.Result, 1)
-		r.proposals = append(r.proposals, proposal{cluster.Position{Term: term, Index: last + 1}, done})
-		err = nil
+		r.appendEntry(task{entry, done})
 	})
-	return done, err
+	if done == nil {
+		return nil, errNotLeading
+	}
+	return done, nil
 }
 
-// transfer asks Raft to hand the lead to another voter.
+// appendEntry also advances, because that is how the next call learns its entry's index.
+func (r *replica) appendEntry(t task) {
+	last, _ := r.log.LastIndex() // it cannot fail
+	_, term := r.follows()
+	if r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.id, Entries: []*pb.Entry{t.entry}}) != nil {
+		t.done <- rows.Result{}
+		return
+	}
+	r.proposals = append(r.proposals, proposal{cluster.Position{Term: term, Index: last + 1}, t.done})
+	r.advance()
+}
+
+// A handover is a leader's attempt to have another voter take its place. That voter
+// needs the whole log, so new entries wait. They are appended if the attempt fails.
+type handover struct {
+	to      uint64
+	began   time.Time
+	waiting []task
+}
+
+// transfer begins a handover, unless one is under way.
 func (r *replica) transfer(to uint64) {
 	r.drive(func() {
-		if leader, _ := r.follows(); leader == r.id {
-			r.transferBegan = time.Now()
+		if leader, _ := r.follows(); leader == r.id && r.handover == nil {
+			r.handover = &handover{to: to, began: time.Now()}
 			r.node.TransferLeader(to)
 		}
 	})
+}
+
+// checkHandover gives up soon if the other voter has fallen silent, and later if it is only slow.
+func (r *replica) checkHandover(now time.Time) {
+	h := r.handover
+	if h == nil || now.Sub(h.began) < handoverPatience && r.progress(h.to).silence() < heirHeard {
+		return
+	}
+	r.handover = nil
+	r.node.TransferLeader(r.id) // which is how Raft is told to give up
+	for _, t := range h.waiting {
+		r.appendEntry(t)
+	}
 }
 
 // assumeCommitted tells Raft that the log is committed up to an index, by a heartbeat from nobody.
@@ -390,7 +427,7 @@ func (r *replica) noteLeadership(now leadership) {
 		return
 	}
 	r.hadQuorum = time.Now()
-	r.transferBegan = time.Time{}
+	r.handover = nil
 	r.proposals = nil // their callers are about to be told that the term is over
 	if now.id != 0 {
 		r.changes.note(time.Now(), now.term)

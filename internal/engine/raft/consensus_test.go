@@ -181,3 +181,29 @@ func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
 	c.want(1, "k", "v")
 	c.want(2, "k", "v")
 }
+
+func TestAHandoverThatFailsOnlyDelaysCommits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.settle(3)
+	gone := c.others(c.write(0, "k", "v"))[0]
+	id := gone.hosted(0).ID
+	gone.stop()
+	c.eventually(func() error {
+		return c.try(0, func(lead *testLead, guard engine.Guard) error {
+			r := lead.node.engine.Load().running(0)
+			term := r.leadsIn()
+			r.transfer(id)
+			first := lead.Commit(guard, put("k", "first"))
+			guard.Seq++
+			second := lead.Commit(guard, put("k", "second"))
+			err := errors.Join(first(), second())
+			if err != nil && r.leadsIn() == term {
+				t.Fatal("the leader has stayed, and yet its commits failed: ", err)
+			}
+			return err
+		})
+	})
+	c.want(0, "k", "second")
+}

@@ -65,7 +65,11 @@ func (r *replica) allowCandidate(m *pb.Message, incoming bool) bool {
 		r.stood = &c
 		return true
 	}
-	if leader, _ := r.follows(); leader == r.id || !r.detector.suspects(c.at) {
+	leader, _ := r.follows()
+	if leader == c.id {
+		return true // it has stepped down
+	}
+	if leader == r.id || !r.detector.suspects(c.at) {
 		return false
 	}
 	if r.stood.beats(c) || c.log.Before(r.log.Status().Log) {

@@ -19,13 +19,13 @@ import (
 const (
 	beatEvery = 30 * time.Millisecond
 	// Followers answer at every few beats, and links are kept open at every few more.
-	beatsPerAnswer    = 3
+	beatsPerAnswer    = 2
 	beatsPerKeepAlive = 20
 
 	// A leader that has heard no majority for this long steps down.
 	quorumPatience = 750 * time.Millisecond
-	// A handover holds up commits, and is given up after this long.
-	transferPatience = 300 * time.Millisecond
+	// A handover holds up commits, and is given up after this long at most.
+	handoverPatience = 500 * time.Millisecond
 )
 
 // A pulse is a sign of life from a leader to a follower, or the other way.
@@ -67,7 +67,11 @@ func (e *Engine) beat(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		b.late = time.Since(b.now) > beatEvery+ownPause
+		gap := time.Since(b.now)
+		if gap > shortestSilence {
+			e.opts.Log.Warn("this process stood still, so its shards may elect other leaders", "for", gap)
+		}
+		b.late = gap > beatEvery+ownPause
 		b.now = time.Now()
 		b.answer = count%beatsPerAnswer == 0
 		for _, r := range e.replicas() {
@@ -153,9 +157,8 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 	if heard > voters/2 {
 		r.hadQuorum = b.now
 	}
-	if !r.transferBegan.IsZero() && b.now.Sub(r.transferBegan) > transferPatience {
-		r.transferBegan = time.Time{}
-		r.node.TransferLeader(r.id) // which is how Raft is told to give up
+	if !b.late {
+		r.checkHandover(b.now)
 	}
 	if b.now.Sub(r.hadQuorum) > quorumPatience/2 {
 		// The first check forgets who has been active, and so the second finds nobody.

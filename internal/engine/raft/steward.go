@@ -17,14 +17,14 @@ const (
 	settle = time.Second
 	// A leader has warmed up after this long, and a busy cluster may move the next.
 	warmUp = 3 * time.Second
-	// A handover that fails holds up commits for transferPatience, so one
+	// A handover that fails holds up commits for a moment, so one
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
 	unfitRetry   = 3 * time.Second
 	resignRetry  = time.Second
 	// An heir has answered this recently. Gossip takes seconds to
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
-	heirHeard = 250 * time.Millisecond
+	heirHeard = 120 * time.Millisecond
 
 	changePatience = time.Second
 	planEvery      = 500 * time.Millisecond
@@ -119,7 +119,7 @@ func (st *steward) change(s *shard, version uint64, c cluster.Change) {
 		st.planned = time.Time{}
 	}
 	_, err := s.propose(raftlog.ChangeEntry(version, c))(ctx.Done())
-	if err != nil && c.Action == cluster.Promote && !errors.Is(err, errHandingOver) {
+	if err != nil && c.Action == cluster.Promote {
 		s.end() // it may yet commit, and the next Begin waits for that
 	}
 	if err == nil && st.log.Members().Version == version {
