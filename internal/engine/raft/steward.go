@@ -56,7 +56,7 @@ func (st *steward) work(view cluster.View) {
 	if stopping {
 		return
 	}
-	if st.k.e.wal.WriteTakes() > diskPatience && st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "its disk hangs") {
+	if st.k.e.wal.WriteTakes() > diskPatience && st.leaveHungDisk(s, view) {
 		return
 	}
 	if st.k.shard == 0 {
@@ -88,6 +88,14 @@ func (st *steward) work(view cluster.View) {
 		st.digested = time.Now()
 		s.start(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // if it fails, the next one makes up for it
 	}
+}
+
+// leaveHungDisk hands over to a voter that has synced the whole log. If the disks are
+// slow everywhere there is none, and a new leader would do no better.
+func (st *steward) leaveHungDisk(s *shard, view cluster.View) bool {
+	to := view.Successor(st.k.shard, st.k.e.self.URL)
+	id := st.k.members().At(to)
+	return id != 0 && st.progress(id).acked.Load() >= st.log.Status().Log.Index && st.handOver(s, to, resignRetry, "its disk hangs")
 }
 
 // handOver asks another voter to lead, unless this term's last try was recent.
