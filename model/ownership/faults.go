@@ -128,6 +128,7 @@ func (m *stepper) faultSteps(i int) {
 		if m.deposedRun {
 			s.deposed.of = uint8(i + 1)
 			s.deposed.round = h.round
+			s.deposed.round.late = false // its commit will fail
 			s.deposed.head = h.head
 			if !m.is(noCommitFirst | verdictOutsideCommit) {
 				s.deposed.head = 0 // it can do nothing with what it knows, because its commits fail
@@ -186,6 +187,7 @@ func (m *stepper) stop(s *state, i int) {
 	h.stopping = false
 	h.warm = false
 	h.waitsSince = 0
+	m.forgetProgress(h)
 	h.ticket = noTicket
 	if int(s.deposed.of) == i+1 {
 		s.deposed.of = 0
@@ -200,7 +202,7 @@ func (m *stepper) coldStart(s *state, i int) {
 	h.unchecked = true
 	// In the other shapes no time is assumed, so a wait could end at once.
 	if (m.timed || m.search || m.check&progress != 0) && !m.is(noWait) {
-		m.beginWait(h)
+		m.beginWait(s, h)
 	}
 	if m.search && h.recovery != fencing && h.recovery != walking {
 		m.beginSearch(h)

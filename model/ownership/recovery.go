@@ -50,7 +50,7 @@ func (m *stepper) takeOver(i int) {
 	h.acceptsNoRecord = h.accepted[0] == 0
 	h.foreign = false
 	if m.timed && !m.is(noWait) {
-		m.beginWait(h)
+		m.beginWait(s, h)
 	}
 	if !m.is(checkBeforeTakeover) {
 		h.recovery = fencing

@@ -14,7 +14,7 @@ func (m *model) waitLength() uint8 {
 func (m *model) searchesWithout(r searchRules) bool { return m.searchWithout&r != 0 }
 
 // beginWait forgets all progress, which may be that of the history whose disks were copied.
-func (m *model) beginWait(h *history) {
+func (m *model) beginWait(s *state, h *history) {
 	h.waitsSince = h.head
 	if !m.is(startKeepsTime) {
 		h.wait.time = 0
@@ -25,6 +25,12 @@ func (m *model) beginWait(h *history) {
 	if !m.is(startKeepsAnswers) {
 		h.wait.answered = false
 	}
+	// Where nothing is assumed about it, the time may as well have passed. That saves states.
+	if !m.restless && (!m.timed || h == &s.h[2*h.shard]) {
+		h.wait.time = m.waitLength()
+		// A lone shard judges its record again before it writes, and nobody asks it.
+		h.wait.confirmed = h.wait.confirmed || !m.twoShards
+	}
 }
 
 // endWait forgets what no longer matters, to save states.
@@ -32,8 +38,13 @@ func (m *model) endWait(h *history) {
 	h.waitsSince = 0
 	h.wait.searching = false
 	h.wait.unlisted = 0
+	m.forgetProgress(h)
+}
+
+// forgetProgress saves states, since the next wait would forget it anyway.
+func (m *model) forgetProgress(h *history) {
 	if !m.is(startKeepsTime | startKeepsConfirmation | startKeepsAnswers) {
-		h.wait = wait{}
+		h.wait = wait{searching: h.wait.searching, unlisted: h.wait.unlisted}
 	}
 }
 
