@@ -59,5 +59,7 @@ for one second in every two, while a host made links. The wait was 6 s. These ar
 |--:|--:|--:|--:|
 | 8 | about 20 | not within 60 s | 9.2 s |
 | 60 | about 60 | not run | 13.0 s |
+| 180 | about 80 | not run | 31.4 s |
 
-With 180 shards on three nodes the cluster was not founded in time, at a load average of 120, so that size is not measured. Neither are the sixty machines.
+The last row is with etcd's Raft, and the others with Dragonboat, on which three nodes did not found 180 shards in time at a load average of 120.
+`go test ./test -run LeadersKeepMoving -cold-shards 180` repeats it. The sixty machines were not measured again.
