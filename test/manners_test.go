@@ -61,6 +61,14 @@ func shortCommands(w *world) {
 	w.expect(listed("ls", "--credential", ada, "--namespace", "ml") == inML, "more than the namespace that was named")
 	w.cli(6, "ls", "--credential", ada, "--namespace", "web")
 
+	withKey := func(scopes ...string) string {
+		cmd := w.command("sh", "-c", `tidemark ls --json | jq -rs 'map(.id) | join(" ")'`)
+		cmd.Env = append(cmd.Env, "TIDEMARK_API_KEY="+w.cli(0, append([]string{"api-key", "create", "key"}, scopes...)...))
+		return w.run(cmd, 0)
+	}
+	eventually(w, "a key's patterns are listed", func() bool { return withKey("--write", "c*,ci,m*", "--read", "web") == inCI+" "+inML })
+	w.expect(withKey("--read", "ml") == inML, "other than what a key that cannot write may read")
+
 	w.wantText(w.cli(1, "rm", inCI, "--credential", ada), "--yes")
 	w.cli(0, "rm", inCI, "--credential", ada, "--yes")
 	w.expect(listed("ls", "--credential", ada) == inML, "a snapshot that was removed")

@@ -154,7 +154,7 @@ export class Cluster {
     return present((await this.tenants.getNamespace({ namespace }, options)).namespace);
   }
 
-  /** Lists those that the caller may see, in order. */
+  /** Lists them in order. A tenant gets its own, and must give a prefix if its key has a pattern among others. */
   async *listNamespaces(options: CallOptions & { prefix?: string } = {}): AsyncGenerator<messages.Namespace> {
     const request = { prefix: options.prefix, pageSize };
     for await (const page of pages((pageToken) => this.tenants.listNamespaces({ ...request, pageToken }, options))) {

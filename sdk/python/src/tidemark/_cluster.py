@@ -149,7 +149,7 @@ class Cluster:
         return present(self.tenants.get_namespace(messages.GetNamespaceRequest(namespace=namespace)).namespace)
 
     def list_namespaces(self, prefix: str = "") -> Iterator[messages.Namespace]:
-        """Lists those that the caller may see, in order."""
+        """Lists them in order. A tenant gets its own, and must give a prefix if its key has a pattern among others."""
         for page in _pages(
             lambda token: self.tenants.list_namespaces(messages.ListNamespacesRequest(prefix=prefix, page_size=_PAGE_SIZE, page_token=token))
         ):
