@@ -174,9 +174,10 @@ renewal: ## Grow from three nodes to five and back three times, in storms of fau
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
 
-console: ## Test the console in headless Chromium; SCREENSHOT=docs/console.png renews the picture
-	@command -v chromium >/dev/null || { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core; }
-	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOT),-screenshot $(abspath $(SCREENSHOT)))
+console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/
+	@(for program in chromium certutil openssl; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core libnss3-tools openssl; }
+	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOTS),-screenshots $(abspath $(SCREENSHOTS)))
 
 alerts: ## Test the alert rules with promtool, which it installs from Debian
 	@command -v promtool >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }

@@ -306,7 +306,8 @@ func everyPage(c *cast) {
 	node, anyRole := c.cluster.Nodes()[0].URL, mayCall["GetTopology"]
 	for page, allowed := range map[string]string{
 		"GET /metrics": anyRole, "GET /trunk": anyRole, "POST /metrics": "admin", "POST /healthz": "admin",
-		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "GET /": "admin", "GET /unheard-of": "admin",
+		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "POST /": "admin", "GET /unheard-of": "admin",
+		"POST /console/main.js": "admin", "GET /console/../debug/pprof/": "admin", "GET /console/%2e%2e/debug/pprof/": "",
 		"GET /cluster/status": "admin", "POST /cluster/force/0": "admin",
 		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "", "GET /%63luster/raft/0": "",
 		"GET /cluster/force/../raft/0": "", "GET /tidemark.v1.RepositoryService/../debug/pprof/": "admin",
@@ -320,6 +321,11 @@ func everyPage(c *cast) {
 	}
 	if _, text := c.ask(c.callers["nobody"], "GET", node+"/healthz", ""); text != "ok\n" {
 		c.Errorf("/healthz with no credential says %q", text)
+	}
+	for _, page := range []string{"/", "/console/session.js"} {
+		if _, text := c.ask(c.callers["nobody"], "GET", node+page, ""); !strings.Contains(text, "sign") {
+			c.Errorf("the console's %s with no credential says %.200q", page, text)
+		}
 	}
 	if _, text := c.ask(c.callers["admin"], "POST", node+api.AdminServiceGetCollectorProcedure, "{}", "Sec-Fetch-Site", "cross-site"); !strings.Contains(text, "cross-origin") {
 		c.Errorf("another site's page got %q through an admin's browser", text)

@@ -114,7 +114,7 @@ func rolesFor(req *http.Request) []certs.Role {
 	switch {
 	case req.URL.RawPath != "": // the mux may read an odd spelling in another way
 		return nodes
-	case get && (path == "/healthz" || path == "/readyz"):
+	case get && (path == "/healthz" || path == "/readyz"), isConsoleFile(req):
 		return nil
 	case get && (path == "/metrics" || path == trunk.Path), isPublicCall(path):
 		return everyone
@@ -124,6 +124,12 @@ func rolesFor(req *http.Request) []certs.Role {
 		return nodes
 	}
 	return admins
+}
+
+// isConsoleFile reports whether a request is for one of the console's files, which have no data.
+func isConsoleFile(req *http.Request) bool {
+	path := req.URL.Path
+	return req.Method == http.MethodGet && (path == "/" || strings.HasPrefix(path, "/console/") && !strings.Contains(path, ".."))
 }
 
 type (
@@ -152,7 +158,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		}
 		if g.authenticate(who) == nil {
 			limit.Identify(req.Context(), limit.Caller{Rank: ranks[who.Role], Name: who.ID}, func() error { return g.authenticate(who) })
-		} else {
+		} else if !isConsoleFile(req) { // a browser asks for many at once, and would lose the others
 			w.Header().Set("Connection", "close")
 		}
 		v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}

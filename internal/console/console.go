@@ -1,6 +1,6 @@
 // Package console serves the read-only page at the root of every node. The
-// files have no data: the page gets it from AdminService, with whatever
-// certificate the browser presents.
+// files have no data: the page gets it with the public calls, under the visitor's
+// API key or whatever certificate the browser presents.
 package console
 
 import (

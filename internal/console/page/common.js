@@ -1,21 +1,8 @@
-// admin makes a call of AdminService. Its JSON has 64-bit numbers as strings, and no zeros.
-export async function admin(method, request = {}) {
-  const reply = await fetch(`/tidemark.v1.AdminService/${method}`, {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-    signal: AbortSignal.timeout(25_000),
-  });
-  const body = await reply.json().catch(() => ({}));
-  if (!reply.ok) throw new Error(body.message ?? `HTTP ${reply.status}`);
-  return body;
-}
-
 // visible spells out control characters, such as those that reverse the text after them.
 const spell = (c) => `\\u{${c.codePointAt(0).toString(16)}}`;
-const visible = (child) => (typeof child === "string" ? child.replace(/[\p{Cc}\p{Cf}]/gu, spell) : child);
+export const visible = (child) => (typeof child === "string" ? child.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, spell) : child);
 
-// el makes an element. Strings become text, never markup: users choose the names of hosts.
+// el makes an element. Strings become text, never markup: users choose names and labels.
 export function el(name, className, ...children) {
   const e = document.createElement(name);
   if (className) e.className = className;
@@ -36,11 +23,31 @@ export function bytes(n) {
 }
 
 export function duration(ms) {
-  const [size, unit] = [[3600_000, "h"], [60_000, "min"], [1000, "s"]].find(([size]) => number(ms) >= size) ?? [1, "ms"];
+  const [size, unit] = [[86400_000, "d"], [3600_000, "h"], [60_000, "min"], [1000, "s"]].find(([size]) => number(ms) >= size) ?? [1, "ms"];
   return `${Number((number(ms) / size).toFixed(1))} ${unit}`;
 }
 
 export function table(heads, rows) {
   const row = (kind, cells) => el("tr", "", ...cells.map((cell) => el(kind, "", cell)));
   return el("table", "", row("th", heads), ...rows.map((cells) => row("td", cells)));
+}
+
+// untrusted shows text that a user chose. It is cut short if it is long, and stays inside its own box.
+export const untrusted = (text) => Object.assign(el("bdi", "untrusted", text), { title: visible(text) });
+
+export function time(unixMs) {
+  const iso = new Date(number(unixMs)).toJSON() ?? "";
+  return Object.assign(el("time", "", iso.slice(0, 19).replace("T", " ")), { dateTime: iso });
+}
+
+// pageAddress returns the address of one of the console's pages. Parameters are pairs of a name and a value.
+export const pageAddress = (page, ...parameters) => `#/${page}?${new URLSearchParams(parameters)}`;
+export const linkTo = (href, ...children) => Object.assign(el("a", "link", ...children), { href });
+
+// repeat waits for each answer, so that a slow cluster gets fewer questions.
+export async function repeat(show, rest, signal) {
+  while (!signal?.aborted) {
+    await show();
+    await new Promise((resolve) => setTimeout(resolve, rest));
+  }
 }

@@ -1,4 +1,5 @@
-import { admin, byID, bytes, el, tag } from "./common.js";
+import { byID, bytes, el, tag } from "./common.js";
+import { admin } from "./session.js";
 
 let asked = 0;
 

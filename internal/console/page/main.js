@@ -1,81 +1,79 @@
-import { addSample } from "./charts.js";
-import { admin, byID, bytes, count, duration, el, number, table, tag } from "./common.js";
+// Signs the visitor in, and shows the page that the address names.
+
+import { watchCluster } from "./cluster.js";
+import { byID, el, untrusted, visible } from "./common.js";
 import { showFamily } from "./family.js";
+import { forgetKey, identify, session, signIn, signOut } from "./session.js";
+import { snapshotPage } from "./snapshot.js";
+import { tenantPage } from "./tenant.js";
+import { tenantsPage } from "./tenants.js";
 
-const address = (url = "") => el("code", "", url.replace(/^https?:\/\//, ""));
+// Each takes the address's parameters and a signal that the visitor has left, and returns its parts.
+const pages = new Map([["tenants", tenantsPage], ["tenant", tenantPage], ["snapshot", snapshotPage]]);
+let visit = new AbortController();
 
-// Each of these shows a table, and returns what needs attention.
-
-function showShards(shards = []) {
-  const heads = ["Shard", "Leader", "Snapshots", "Holds", "Layers", "Live", "Reclaimed", "Backlog", "Oldest garbage", "Full marks", "Collector"];
-  byID("shards").replaceChildren(table(heads, shards.map(({ leader, collector: c }, id) => (!c ? [id, tag("bad", "no answer"), ...heads.slice(2).fill("")] : [
-    id, address(leader), count(c.snapshots), count(c.holds), count(c.layers), bytes(c.bytes), bytes(c.deletedBytes),
-    count(number(c.proposed) + number(c.condemned)), duration(c.oldestGarbageMs), count(c.fullMarks),
-    c.paused ? tag("bad", "paused") : tag("good", "running"),
-  ]))));
-  return shards.flatMap(({ error, collector }, id) => (
-    error ? [`Shard ${id}: ${error}`] : collector.paused ? [`Deletion is paused on shard ${id}: ${collector.paused}`] : []));
+function showOnly(id) {
+  for (const main of document.querySelectorAll("main")) main.hidden = main.id !== id;
+  byID("cluster-tab").ariaCurrent = id === "cluster" ? "page" : null;
+  byID("tenants-tab").ariaCurrent = id === "page" ? "page" : null;
 }
 
-function showNodes(nodes = []) {
-  const late = (n) => (n.replicas ?? []).filter((r) => !r.ready);
-  byID("nodes").replaceChildren(table(["Node", "Zone", "State", "Replicas", "Lag"], nodes.map((n) => [
-    Object.assign(address(n.url), { title: n.version ?? "" }), n.zone ?? "",
-    n.error ? tag("bad", "no answer") : n.duty ? tag("warn", n.duty) : late(n).length ? tag("warn", "not ready") : tag("good", "ready"),
-    n.replicas?.length ?? "", n.replicas ? count(Math.max(...n.replicas.map((r) => number(r.lag)))) : "",
-  ])));
-  return nodes.flatMap((n) => (
-    n.error ? [`Node ${n.url}: ${n.error}`] : late(n).map((r) => `Shard ${r.shard ?? 0} on ${n.url}: ${r.why ?? "it is catching up"}`)));
+// An address such as #/tenant?name=ci is a page. Any other, such as #app:latest, is the cluster's, with that family.
+function navigate() {
+  visit.abort();
+  visit = new AbortController();
+  const [, name, query] = /^#\/(\w+)\??(.*)$/.exec(location.hash) ?? [];
+  if (!name && session.isAdmin) {
+    showOnly("cluster");
+    showFamily();
+    return;
+  }
+  const page = pages.get(name) ?? tenantsPage;
+  byID("page").replaceChildren(...page(new URLSearchParams(query), visit.signal));
+  showOnly("page");
 }
 
-async function showStatus() {
-  let troubles;
+function askForKey(error) {
+  if (!byID("sign-in").hidden) return;
+  visit.abort();
+  removeEventListener("hashchange", navigate);
+  byID("page").replaceChildren();
+  byID("refusal").textContent = session.hasKey || session.caller ? visible(error.message) : "";
+  forgetKey();
+  for (const id of ["tabs", "repository", "health", "caller", "sign-out"]) byID(id).hidden = true;
+  showOnly("sign-in");
+  byID("key").focus();
+}
+
+function enter() {
+  const { caller, isAdmin, hasKey } = session;
+  if (caller) byID("caller").replaceChildren(untrusted(caller.name ?? ""), el("span", "quiet", ` (${caller.role})`));
+  byID("tabs").hidden = false;
+  byID("sign-out").hidden = !hasKey;
+  byID("cluster-tab").hidden = !isAdmin;
+  byID("health").hidden = !isAdmin;
+  if (isAdmin) watchCluster();
+  addEventListener("hashchange", navigate);
+  navigate();
+}
+
+async function start() {
   try {
-    const status = await admin("GetStatus");
-    byID("repository").textContent = `repository ${status.repository}`;
-    addSample(status);
-    troubles = [...showNodes(status.nodes), ...showShards(status.shards)];
-    document.body.className = "";
+    await identify();
+    enter();
   } catch (error) {
-    troubles = [`This node gives no status, so what is below is out of date: ${error.message}`];
-    document.body.className = "stale";
-  }
-  byID("troubles").replaceChildren(...troubles.map((text) => el("li", "", text)));
-  byID("health").className = troubles.length ? "tag bad" : "tag good";
-  byID("health").textContent = troubles.length ? "Needs attention" : "All nodes and shards are well";
-}
-
-async function showSuspects() {
-  let parts;
-  try {
-    const { suspects = [], ...all } = await admin("ListSuspects");
-    parts = suspects.length === 0 ? [el("p", "quiet", "None.")] : [
-      table(["Host", "Suspect for", "Holds", "Pinned"], suspects.slice(0, 10).map((s) => [
-        Object.assign(el("span", "warn", s.holder.host), { title: s.holder.id }),
-        duration(Math.max(Date.now() - s.holder.suspectSinceUnixMs, 0)), count(s.holds), bytes(s.pinnedBytes),
-      ])),
-      el("p", "quiet", `${count(all.count)} in all. Fencing would free at least ${bytes(all.pinnedBytes)}. ${all.incomplete ?? ""}`),
-    ];
-  } catch (error) {
-    parts = [el("p", "bad", error.message)];
-  }
-  byID("suspects").replaceChildren(...parts);
-}
-
-// repeat waits for each answer, so that a slow cluster gets fewer questions.
-async function repeat(show, rest) {
-  for (;;) {
-    await show();
-    await new Promise((resolve) => setTimeout(resolve, rest));
+    if (error.status === 401) return;
+    byID("health").textContent = visible(`Connecting… ${error.message}`);
+    setTimeout(start, 2000);
   }
 }
 
-byID("search").addEventListener("submit", (event) => {
+session.onRefused = askForKey;
+byID("sign-out").addEventListener("click", signOut);
+byID("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  history.pushState(null, "", `#${encodeURIComponent(byID("subject").value.trim())}`);
-  showFamily();
+  const key = byID("key").value.trim();
+  if (/^[\w.-]+$/.test(key)) signIn(key);
+  else byID("refusal").textContent = "That is not an API key.";
 });
-addEventListener("hashchange", showFamily);
-showFamily();
-repeat(showStatus, 2000);
-repeat(showSuspects, 10_000);
+start();
