@@ -113,7 +113,9 @@ func (t tab) find(text string) {
 	t.MustElement("#page input").MustSelectAllText().MustInput(text).MustType(input.Enter)
 }
 
-func (t tab) click(selector, text string) { t.MustElementR(selector, regexp.QuoteMeta(text)).MustClick() }
+func (t tab) click(selector, text string) {
+	t.MustElementR(selector, regexp.QuoteMeta(text)).MustClick()
+}
 
 func (t tab) goTo(hash string) { t.MustEval(`hash => { location.hash = hash }`, hash) }
 

@@ -64,7 +64,7 @@ export class NodeEndpoint implements Endpoint {
 
   async post(path: string, body: string, signal: AbortSignal): Promise<Reply> {
     const client = this.#url.protocol === "https:" ? https : http;
-    const request = client.request(this.#url, { method: "POST", path, headers: this.#headers, agent: this.#pool, signal });
+    const request = client.request(new URL(path, this.#url), { method: "POST", headers: this.#headers, agent: this.#pool, signal });
     const reply = await exchange(request, body).catch((error: NodeJS.ErrnoException) => {
       throw this.#explain(error);
     });
