@@ -122,7 +122,7 @@ func cliExitCodes(w *world) {
 
 // guides runs the shell blocks of each guide as one script.
 func guides(w *world) {
-	for _, guide := range []string{"../docs/api.md", "../docs/cli.md", "../docs/files.md"} {
+	for _, guide := range []string{"../docs/api.md", "../docs/cli.md", "../docs/files.md", "../docs/tenants.md"} {
 		text, err := os.ReadFile(guide)
 		w.check(err)
 		script := ""

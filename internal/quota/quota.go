@@ -31,8 +31,8 @@ type Ledger interface {
 	ReportUsage(context.Context, *api.UsageReport) (*api.UsageReply, error)
 }
 
-// An Accountant works for one epoch of a shard. It has one report on its way at a time, so
-// however many requests a quota refuses, shard 0 gets no more calls than it can answer.
+// An Accountant works for one epoch of a shard. It has one report on its way at a time, and
+// remembers refusals until the next sweep. So a tenant who keeps asking costs shard 0 little.
 type Accountant struct {
 	arbiter arbiter.Arbiter
 	ledger  Ledger
@@ -46,7 +46,8 @@ type Accountant struct {
 
 	mu           sync.Mutex
 	reservations []*reservation
-	syncs        []chan struct{} // those that wait for a sweep to begin
+	syncs        []chan struct{}                       // those that wait for a sweep to begin
+	denials      map[tenants.Account]*tenants.Exceeded // since the last sweep ended
 	failingSince time.Time
 	failure      error
 }
@@ -66,7 +67,7 @@ type answer struct {
 func New(a arbiter.Arbiter, ledger Ledger) *Accountant {
 	return &Accountant{
 		arbiter: a, ledger: ledger, bell: chore.NewBell(), ended: make(chan struct{}),
-		reporter: tenants.NewReporter(tenants.ReportPage),
+		reporter: tenants.NewReporter(tenants.ReportPage), denials: map[tenants.Account]*tenants.Exceeded{},
 	}
 }
 
@@ -78,6 +79,10 @@ func (a *Accountant) Run(ctx context.Context, log *slog.Logger) {
 
 // Reserve implements shard.Reserver.
 func (a *Accountant) Reserve(ctx context.Context, wants []tenants.Want, use func(denied *tenants.Exceeded)) error {
+	if denied := a.recentDenial(wants); denied != nil {
+		use(denied)
+		return nil
+	}
 	r := &reservation{wants: wants, answer: make(chan answer, 1), used: make(chan struct{})}
 	defer close(r.used)
 	a.mu.Lock()
@@ -95,6 +100,20 @@ func (a *Accountant) Reserve(ctx context.Context, wants []tenants.Want, use func
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// recentDenial returns the refusal of a request that asked for no more than this one.
+func (a *Accountant) recentDenial(wants []tenants.Want) *tenants.Exceeded {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, want := range wants {
+		if last := a.denials[want.Account]; last != nil && want.Amounts[last.Resource] >= last.Asked {
+			denied := *last
+			denied.Asked = want.Amounts[last.Resource]
+			return &denied
+		}
+	}
+	return nil
 }
 
 // Sync returns once shard 0 has all usage from before the call, and this shard has all
@@ -139,11 +158,17 @@ func (a *Accountant) step(ctx context.Context) (time.Duration, error) {
 		wants = append(wants, r.wants...)
 	}
 	outcome, err := a.round(ctx, wants, syncs)
+	a.note(outcome, err)
 	answerAll(reservations, outcome.Denied, err)
+	if outcome.EndsSweep {
+		for _, done := range a.inSweep {
+			close(done)
+		}
+		a.inSweep = nil
+	}
 	if errors.Is(err, errNotServing) {
 		return startingRest, nil
 	}
-	a.note(err)
 	if err != nil {
 		return 0, err
 	}
@@ -227,12 +252,6 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 	if err != nil {
 		return tenants.Outcome{}, a.startOver(err)
 	}
-	if outcome.EndsSweep {
-		for _, done := range a.inSweep {
-			close(done)
-		}
-		a.inSweep = nil
-	}
 	return outcome, nil
 }
 
@@ -252,9 +271,21 @@ func (a *Accountant) startOver(err error) error {
 	return err
 }
 
-func (a *Accountant) note(err error) {
+// note remembers what came of a round.
+func (a *Accountant) note(outcome tenants.Outcome, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if outcome.EndsSweep || err != nil {
+		clear(a.denials)
+	}
+	for _, denied := range outcome.Denied {
+		if denied != nil {
+			a.denials[denied.Account] = denied
+		}
+	}
+	if errors.Is(err, errNotServing) { // status says that already
+		err = nil
+	}
 	if a.failure == nil {
 		a.failingSince = time.Now()
 	}

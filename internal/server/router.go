@@ -74,8 +74,11 @@ type Router struct {
 	// those that have waited for a while on its leader.
 	leaderless, relaying [ids.MaxShards]waitList
 	listed               atomic.Int32 // shard 0 has listed at least this many
-	plans                atomic.Int32 // dry runs of retention that are under way
 	peers                sync.Map     // URL → *peer
+
+	syncs    syncRounds
+	plans    atomic.Int32 // dry runs of retention that are under way
+	planning sync.Map     // their namespaces
 }
 
 // NewRouter returns a router with no local shard. The credential may be nil.

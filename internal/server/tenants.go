@@ -1,24 +1,21 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
 const (
-	// syncTimeout bounds the wait for one shard to report its usage and copy the policies.
-	syncTimeout = 5 * time.Second
 	// A dry run lists a whole namespace. It answers after planTimeout with what it has,
 	// which is before the server would give up on the reply.
 	planTimeout = 45 * time.Second
-	maxPlans    = 4
+	maxPlans    = 8
 )
 
 func (c calls) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
@@ -62,41 +59,19 @@ func (c calls) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (
 	return reply, nil
 }
 
-// syncShards has every shard report to shard 0. It returns those that have not, and the first reason.
-func (r *Router) syncShards(ctx context.Context) (pending []uint32, err error) {
-	shards, err := r.countShards(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("the shards, which shard 0 has not counted: %v", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	failures := make([]error, shards)
-	var group errgroup.Group
-	for id := range shards {
-		group.Go(func() error {
-			_, failures[id] = r.Peers().SyncUsage(ctx, &api.SyncUsageRequest{Shard: id})
-			if failures[id] != nil {
-				return fmt.Errorf("shard %d: %v", id, failures[id])
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	for id, failure := range failures {
-		if failure != nil {
-			pending = append(pending, uint32(id))
-		}
-	}
-	return pending, err
-}
-
 func (c calls) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest) (*api.PlanRetentionResponse, error) {
 	if err := shard.CheckRule(req.Rule); err != nil {
 		return nil, err
 	}
-	running := c.plans.Add(1)
+	namespace := cmp.Or(req.Namespace, tenants.DefaultNamespace)
+	_, running := c.planning.LoadOrStore(namespace, true)
+	if running {
+		return nil, api.Errorf(api.Overloaded, "this node is busy with another dry run for this namespace; back off and retry")
+	}
+	defer c.planning.Delete(namespace)
+	plans := c.plans.Add(1)
 	defer c.plans.Add(-1)
-	if running > maxPlans {
+	if plans > maxPlans {
 		return nil, api.Errorf(api.Overloaded, "this node is busy with other dry runs; back off and retry")
 	}
 	shards, err := c.countShards(ctx)

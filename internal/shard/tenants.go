@@ -152,9 +152,7 @@ func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.Ge
 	if f.err != nil {
 		return nil, f.err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.GetQuotaResponse, error) {
-		return view.Usage().Quota(account), nil
-	})
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.GetQuotaResponse, error) { return tx.Tenants().Quota(account), nil })
 }
 
 // SetQuota records a quota. The other shards hear of it with their next report.

@@ -144,12 +144,17 @@ func (l limit) binds() bool { return l.set && l.most != NoLimit }
 // limits is api.Quota in a form that costs no allocation to read.
 type limits [resources]limit
 
-// The built-in limits protect the catalog itself from one tenant or one stolen host.
-// An operator's defaults replace them.
-var (
-	builtInForNamespaces = limits{Names: {true, 10_000}}
-	builtInForHosts      = limits{Uploads: {true, 20_000}, Holders: {true, 1000}}
-)
+// builtIn returns the limits that protect the catalog itself from one tenant or one stolen
+// host. An operator's defaults replace them.
+func builtIn(a Account, shards int) limits {
+	if !a.IsHost() {
+		return limits{Names: {true, 10_000}}
+	}
+	// However many shards there are, each can grant a host a whole chain without asking shard 0.
+	const longestChain = 60
+	uploads := max(20_000, int64(longestChain*overshoot*shards))
+	return limits{Uploads: {true, uploads}, Holders: {true, 1000}}
+}
 
 // inherit fills in the limits that are not set.
 func (l limits) inherit(from limits) limits {
@@ -162,11 +167,8 @@ func (l limits) inherit(from limits) limits {
 }
 
 // inForce returns an account's limits, given its own and the operator's defaults.
-func inForce(a Account, own, defaults limits) limits {
-	if a.IsHost() {
-		return own.inherit(defaults).inherit(builtInForHosts)
-	}
-	return own.inherit(defaults).inherit(builtInForNamespaces)
+func inForce(a Account, own, defaults limits, shards int) limits {
+	return own.inherit(defaults).inherit(builtIn(a, shards))
 }
 
 func fieldsOf(q *api.Quota) map[Resource]**int64 {

@@ -121,7 +121,7 @@ func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
 func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
 	b := tx.balance(a)
 	fits := true
-	for i, l := range inForce(a, b.policy.own, tx.balance(a.defaults()).policy.own) {
+	for i, l := range inForce(a, b.policy.own, tx.balance(a.defaults()).policy.own, tx.Shards) {
 		r := Resource(i)
 		if !l.binds() || asked[r] <= 0 {
 			continue

@@ -44,8 +44,8 @@ func (v View) total(a Account) (t total) {
 	return t
 }
 
-func (v View) limitsInForce(a Account, t total) limits {
-	return inForce(a, t.policy.own, v.total(a.defaults()).policy.own)
+func (tx Tx) limitsInForce(a Account, t total) limits {
+	return inForce(a, t.policy.own, tx.total(a.defaults()).policy.own, tx.Shards)
 }
 
 // A shardSet has a bit for each shard, and no zero bytes at its end.
@@ -176,14 +176,14 @@ func (t total) policyReply(a Account, inForce limits) *api.AccountPolicy {
 }
 
 // changesAfter lists the policies that were last changed after a serial, in the order of their changes.
-func (v View) changesAfter(serial uint64, limit int) (policies []*api.AccountPolicy) {
+func (tx Tx) changesAfter(serial uint64, limit int) (policies []*api.AccountPolicy) {
 	var accounts []Account
-	v.Rows.Scan(serialKey(partChange, serial+1), part(partChange+1), limit, func(_, value []byte) {
+	tx.Rows.Scan(serialKey(partChange, serial+1), part(partChange+1), limit, func(_, value []byte) {
 		accounts = append(accounts, Account(value))
 	})
 	for _, a := range accounts {
-		t := v.total(a)
-		policies = append(policies, t.policyReply(a, v.limitsInForce(a, t)))
+		t := tx.total(a)
+		policies = append(policies, t.policyReply(a, tx.limitsInForce(a, t)))
 	}
 	return policies
 }
@@ -245,9 +245,9 @@ func (tx Tx) Retention(namespace string) *api.ReadRetentionResponse {
 }
 
 // Quota describes an account's limits and usage.
-func (v View) Quota(a Account) *api.GetQuotaResponse {
-	t := v.total(a)
-	reply := &api.GetQuotaResponse{Own: t.policy.own.quota(), InForce: v.limitsInForce(a, t).binding().quota()}
+func (tx Tx) Quota(a Account) *api.GetQuotaResponse {
+	t := tx.total(a)
+	reply := &api.GetQuotaResponse{Own: t.policy.own.quota(), InForce: tx.limitsInForce(a, t).binding().quota()}
 	if a != a.defaults() {
 		reply.Usage = t.sum.used.Usage()
 	}
@@ -263,7 +263,7 @@ func (v View) Namespace(name string) *api.Namespace {
 func (v View) describe(a Account, t total, defaults limits) *api.Namespace {
 	return &api.Namespace{
 		Name: a.Name(), Usage: t.sum.used.Usage(), Retention: v.rule(a, t),
-		Quota: inForce(a, t.policy.own, defaults).binding().quota(),
+		Quota: inForce(a, t.policy.own, defaults, 0).binding().quota(), // the number of shards matters only to hosts
 	}
 }
 

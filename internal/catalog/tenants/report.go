@@ -9,6 +9,8 @@ import (
 // ReportPage is how many accounts a report covers. Shard 0 records them in one decision.
 const ReportPage = 256
 
+const recheckFullEvery = 60
+
 // A Reporter brings shard 0's ledger up to date with one shard, for one epoch. Its caller
 // takes rounds, one at a time: Prepare in a decision, the call to shard 0, and Accept in
 // another decision. A round may be given up if the call fails. If either decision fails,
@@ -21,6 +23,10 @@ type Reporter struct {
 
 	queue    Changed // the accounts that the sweep under way has yet to report
 	sweeping bool
+	// full has accounts that were at a limit, in which this shard has no slack. Deletions on
+	// other shards may have ended that, so it asks again every recheckFullEvery sweeps.
+	full   Changed
+	sweeps int
 
 	// These say how far the first sweep has listed the two sides. They are nil once it has finished.
 	balancesAfter, sharesAfter *string
@@ -53,6 +59,10 @@ func (r *Reporter) Prepare(tx Tx, wants []Want, sweep bool) *Round {
 		r.sweeping = true
 		round.lingering = tx.endLingering(r.page)
 		tx.Changed.moveTo(&r.queue)
+		r.sweeps++
+		if r.sweeps%recheckFullEvery == 0 {
+			r.full.moveTo(&r.queue)
+		}
 	}
 	r.listBalances(tx)
 	report := &api.UsageReport{
@@ -136,12 +146,13 @@ func (r *Reporter) Accept(tx Tx, round *Round, reply *api.UsageReply) (Outcome, 
 	}
 	r.queue.dropFirst(round.fromQueue)
 	for _, p := range reply.Policies {
-		tx.copyPolicy(p)
+		r.copyPolicy(tx, p)
 		r.policiesAfter = p.Changed
 	}
 	unanswered := map[Account][]*api.WantAnswer{}
 	for i, account := range reply.Accounts {
 		tx.acceptShare(round.Report.Accounts[i], account)
+		r.copyPolicy(tx, account.Policy)
 		unanswered[Account(round.Report.Accounts[i].Account)] = account.Answers
 	}
 	var outcome Outcome
@@ -192,7 +203,7 @@ func denial(want Want, answer *api.WantAnswer) *Exceeded {
 	return &Exceeded{Account: want.Account, Resource: r, Limit: answer.Limit, Asked: want.Amounts[r]}
 }
 
-func (tx Tx) copyPolicy(p *api.AccountPolicy) {
+func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy) {
 	a := Account(p.Account)
 	before := tx.balance(a)
 	after := before
@@ -200,6 +211,9 @@ func (tx Tx) copyPolicy(p *api.AccountPolicy) {
 	after.full = p.Full
 	if after == (balance{full: after.full}) {
 		after.full = 0 // nothing would ever remove a row that had only this
+	}
+	if after.full != 0 {
+		r.full.add(a, true)
 	}
 	store(tx, balanceKey(a), before, after)
 }
@@ -210,7 +224,6 @@ func (tx Tx) acceptShare(report *api.AccountReport, reply *api.AccountReply) {
 	after := before
 	after.counted = amountsOf(reply.Counted)
 	store(tx, balanceKey(a), before, after)
-	tx.copyPolicy(reply.Policy)
 	// Reserved room must be reported again, whether it is used or not.
 	if after.counted != amountsOf(report.Used) {
 		tx.Changed.add(a, true)
