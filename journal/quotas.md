@@ -19,7 +19,7 @@ first, and fails a checkpoint after all its work.
 Hosts were harder, because only shard 0 knows which host a holder belongs to. Counting by holder, and adding up on shard 0,
 gives a stolen host new slack with each of its 1,000 holders. Putting the host into the holder's ID changes every ID. We use the
 copy of the holders' hosts that each node already kept for authorisation. A holder that a node cannot look up within 250 ms is
-charged as a host of its own, because the first draft failed such a checkpoint while shard 0 was down.
+charged as a host of its own, because that checkpoint would otherwise fail while shard 0 is down.
 
 Abandoned uploads and fenced holders share one mechanism: a row that takes an amount off an account an hour later, by the
 horizon. Without it, add and release in a loop, or register and fence, has no limit.
@@ -50,7 +50,7 @@ and counts only what was already used, so no allowance rises. That needs three d
 In 300 schedules with lost, late and repeated messages and failovers, usage reached 109.9% of the limit. On three nodes with two
 leaders killed, 16 writers got 433 snapshots under a limit of 400, on either engine.
 
-A first design let each request reserve by itself. Two requests then overwrite each other's reservation, and retry for ever.
+We first meant each request to reserve by itself, but two requests would overwrite each other's reservation, and could retry for ever.
 Now a shard has one report on its way at a time, which carries all wants. The next waits until those requests have been decided.
 Shard 0 grants each want whole or not at all, since a refused request for 1 TiB would otherwise keep the rest of the room from
 the other shards for a second. A refusal is remembered until the next sweep, or one tenant at its limit would keep all shards
@@ -71,7 +71,14 @@ to send an account's limit only in the reply to its report, but the first second
 
 ## What it costs
 
-COSTS
+Pins and releases do nothing new. A checkpoint of one layer reads six balances and changes five, which are two rows, in the
+commits that it had anyway. In a CPU profile of 50,000 checkpoints that took 16 µs and 55 allocations each. Rows went through an
+interface, which put them on the heap. With balances coded directly it takes 7 to 8 µs and about 19 allocations. The machine had a load
+average above 50 on 32 cores. The effect on a cluster's capacity was not measured here. An idle shard makes two more commits a second,
+and asks one of shard 0.
+
+With the built-in limits and no grants, one credential that floods for 15 s gets 999 holders, 10,000 names and 354 requests of 60 layers
+(21,240, where the limit is 20,000). `status` counts none of their bytes.
 
 ## Not done
 

@@ -61,16 +61,27 @@ time server, jump together, and would then delete everything. The horizon alone 
 
 The simulation in `internal/retention` runs real shards. Users and faults act between any two of retention's calls, and deletions
 arrive late. Each deletion is judged against what the users were told, by the true time. It catches ten of the thirteen planted
-bugs. The three about clocks have tests of their own: the one about the slow host survived 400 schedules, because a lagging horizon
+bugs, one of them only at seed 412. The three about clocks have tests of their own: the one about the slow host survived 400 schedules, because a lagging horizon
 usually hides it.
 
 Its only failures with no planted bug, at seed 769 and under another schedule at seed 64, were its own mistake. A deletion has two
 decisions with a call to shard 0 between them, and it judged the first by a rule that was set during that call. It now judges each
-decision as it is made.
+decision as it is made, and 6,000 schedules with 89,000 deletions pass.
 
 ## The pace
 
-PACE
+Three million snapshots a day are 35 a second. `make retention-pace` deletes a backlog of 40,000 snapshots of one namespace, on three
+nodes and four shards. These are single runs, on one machine with a load average of 60 to 100 on 32 cores. The snapshots share four layers,
+so the collector has no part in them.
+
+| Snapshots a second | Raft | PostgreSQL |
+|---|--:|--:|
+| Deleted by expiry | 26,400 | 25,500 |
+| Deleted by age | 14,000 | 7,900 |
+| Deleted by the last 2 of each of 4,000 sandboxes | 7,700 | 4,400 |
+| Examined by a dry run, nearly all of them due | 26,000 to 31,000 | 14,000 to 34,000 |
+
+At the dry run's rate, a pass over one namespace with a month of all those snapshots would take about an hour. That was not run.
 
 ## Not done
 

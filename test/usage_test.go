@@ -311,3 +311,40 @@ func TestQuotasWithoutShardZero(t *testing.T) {
 	w.wantUsage("large", &api.Usage{StoredBytes: 100, Snapshots: 1, OpenUploads: 1, OpenUploadBytes: 1})
 	w.wantUsage("unlimited", &api.Usage{StoredBytes: 100_000, Snapshots: 1})
 }
+
+func TestTenantsSeeAndSpendOnlyTheirOwn(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startClusterWithGrants(t))
+	ada, victim := w.newTenant(), w.newTenant()
+	theirs := w.publishAs(victim)
+	before := w.usageOf(victim.namespace)
+
+	// A host under a grant names no namespace, and the grant's pays.
+	own := w.publishAs(ada)
+	_, host := w.schedule(ada, w.newMachine(), own)
+	_, err := w.checkpoint(host, own.Head, client.PublishOptions{})
+	w.check(err)
+	w.expect(w.usageOf(ada.namespace).StoredBytes == 2*before.StoredBytes, w.usageOf(ada.namespace))
+	w.wantUsage("default", &api.Usage{})
+	w.wantErrors(api.NotGranted, map[string]error{
+		"a host's layers": failure(host.AddLayersIn(w.ctx, victim.namespace, own.Head, randomLayers(1)...)),
+		"a user's layers": failure(ada.host.AddLayersIn(w.ctx, victim.namespace, "", randomLayers(1)...)),
+	})
+
+	var listed []string
+	for n, err := range ada.sdk.Namespaces(w.ctx, "") {
+		w.check(err)
+		listed = append(listed, n.Name)
+	}
+	w.expect(len(listed) == 1 && listed[0] == ada.namespace, listed)
+	rule := &api.RetentionRule{KeepLast: 5}
+	w.check(errors.Join(ada.sdk.SetRetention(w.ctx, ada.namespace, rule), failure(ada.sdk.SetExpiry(w.ctx, own.Id, time.Hour))))
+	w.wantErrors(api.PermissionDenied, map[string]error{
+		"another's usage":   failure(ada.sdk.Namespace(w.ctx, victim.namespace)),
+		"another's rule":    ada.sdk.SetRetention(w.ctx, victim.namespace, rule),
+		"another's dry run": failure(ada.sdk.PlanRetention(w.ctx, victim.namespace, rule)),
+		"another's expiry":  failure(ada.sdk.SetExpiry(w.ctx, theirs.Id, time.Millisecond)),
+		"her own quota":     failure(ada.sdk.SetQuota(w.ctx, client.NamespaceScope(ada.namespace), nil)),
+	})
+	w.wantUsage(victim.namespace, before)
+}

@@ -64,10 +64,11 @@ type Payer struct {
 }
 
 func (p Payer) accounts() []tenants.Account {
+	accounts := []tenants.Account{tenants.Namespace(p.Namespace), tenants.Host(p.Host)}
 	if p.Host == "" {
-		return []tenants.Account{tenants.Namespace(p.Namespace)}
+		return accounts[:1]
 	}
-	return []tenants.Account{tenants.Namespace(p.Namespace), tenants.Host(p.Host)}
+	return accounts
 }
 
 // uploads returns what the layers of a request count as until they are sealed.
@@ -105,13 +106,14 @@ func (tx *Tx) countLayer(l *Layer) {
 
 // countSealing turns an open upload into stored bytes. The caller then stores the layer.
 func (tx *Tx) countSealing(l *Layer) {
-	for _, a := range l.payer.accounts() {
-		tx.Tenants().Charge(a, l.charge().Negated())
+	upload := l.charge()
+	if l.payer.Host != "" {
+		tx.Tenants().Charge(tenants.Host(l.payer.Host), upload.Negated())
 	}
 	l.neverSealed = false
 	l.payer.Host = ""
 	tx.State.Counts.Bytes += l.Spec.Size
-	tx.Tenants().Charge(tenants.Namespace(l.payer.Namespace), l.charge())
+	tx.Tenants().Charge(tenants.Namespace(l.payer.Namespace), l.charge().Minus(upload))
 }
 
 // uncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on

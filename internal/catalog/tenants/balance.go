@@ -36,9 +36,47 @@ func (b *balance) fields(c *codec) {
 	b.policy.fields(c)
 }
 
-func (v View) balance(a Account) (b balance) {
-	v.get(balanceKey(a), &b)
+// Every checkpoint reads and writes several balances, in the shard's order. So these functions
+// do without the interface row, which would put both the row and its codec on the heap.
+
+func (v View) balance(a Account) balance { return v.balanceAt(balanceKey(a)) }
+
+func (v View) balanceAt(key []byte) (b balance) {
+	value, found := v.Rows.Get(key)
+	if !found {
+		return b
+	}
+	c := codec{data: value, reading: true}
+	b.fields(&c)
+	if !c.intact() {
+		v.Rows.Damaged(key)
+	}
 	return b
+}
+
+// changeBalance writes a balance if a function changes it.
+func (tx Tx) changeBalance(a Account, change func(b balance) balance) {
+	key := balanceKey(a)
+	before := tx.balanceAt(key)
+	switch after := change(before); after {
+	case before:
+	case balance{}:
+		tx.writes.Delete(key)
+	default:
+		c := codec{data: make([]byte, 0, 48)}
+		after.fields(&c)
+		tx.writes.Put(key, c.data)
+	}
+}
+
+// The operator's defaults are read for each request too.
+var namespaceDefaultKey, hostDefaultKey = balanceKey(NamespaceDefault), balanceKey(HostDefault)
+
+func (v View) defaultsFor(a Account) limits {
+	if a.IsHost() {
+		return v.balanceAt(hostDefaultKey).policy.own
+	}
+	return v.balanceAt(namespaceDefaultKey).policy.own
 }
 
 // Used returns what an account uses on this shard.
@@ -69,10 +107,10 @@ func (v View) NamespacesWithRules(after string, limit int) (found []string, next
 
 // Charge adds to what an account uses. It never refuses: Admit comes first where a quota applies.
 func (tx Tx) Charge(a Account, change Amounts) {
-	before := tx.balance(a)
-	after := before
-	after.used = before.used.Plus(change)
-	store(tx, balanceKey(a), before, after)
+	tx.changeBalance(a, func(b balance) balance {
+		b.used = b.used.Plus(change)
+		return b
+	})
 	tx.Changed.add(a, false)
 }
 
@@ -121,7 +159,7 @@ func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
 func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
 	b := tx.balance(a)
 	fits := true
-	for i, l := range inForce(a, b.policy.own, tx.balance(a.defaults()).policy.own, tx.Shards) {
+	for i, l := range inForce(a, b.policy.own, tx.defaultsFor(a), tx.Shards) {
 		r := Resource(i)
 		if !l.binds() || asked[r] <= 0 {
 			continue

@@ -118,13 +118,15 @@ func (r *Reporter) enqueueListed(accounts []string) (after *string) {
 // giveBack returns what an account uses, and stops counting on any more than that.
 // It must be committed before shard 0 hears of it, and gives that room to another shard.
 func (tx Tx) giveBack(a Account) []int64 {
-	before := tx.balance(a)
-	after := before
-	for r := range after.counted {
-		after.counted[r] = min(after.counted[r], after.used[r])
-	}
-	store(tx, balanceKey(a), before, after)
-	return after.used[:]
+	var used Amounts
+	tx.changeBalance(a, func(b balance) balance {
+		used = b.used
+		for r := range b.counted {
+			b.counted[r] = min(b.counted[r], b.used[r])
+		}
+		return b
+	})
+	return used[:]
 }
 
 // An Outcome is what came of a round.
@@ -205,27 +207,28 @@ func denial(want Want, answer *api.WantAnswer) *Exceeded {
 
 func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy) {
 	a := Account(p.Account)
-	before := tx.balance(a)
-	after := before
-	after.policy = policy{own: limitsOf(p.Quota), rule: p.RuleVersion}
-	after.full = p.Full
-	if after == (balance{full: after.full}) {
-		after.full = 0 // nothing would ever remove a row that had only this
-	}
-	if after.full != 0 {
-		r.full.add(a, true)
-	}
-	store(tx, balanceKey(a), before, after)
+	tx.changeBalance(a, func(b balance) balance {
+		b.policy = policy{own: limitsOf(p.Quota), rule: p.RuleVersion}
+		b.full = p.Full
+		if b == (balance{full: b.full}) {
+			return balance{} // nothing would ever remove a row that had only this
+		}
+		if b.full != 0 {
+			r.full.add(a, true)
+		}
+		return b
+	})
 }
 
 func (tx Tx) acceptShare(report *api.AccountReport, reply *api.AccountReply) {
 	a := Account(report.Account)
-	before := tx.balance(a)
-	after := before
-	after.counted = amountsOf(reply.Counted)
-	store(tx, balanceKey(a), before, after)
+	counted := amountsOf(reply.Counted)
+	tx.changeBalance(a, func(b balance) balance {
+		b.counted = counted
+		return b
+	})
 	// Reserved room must be reported again, whether it is used or not.
-	if after.counted != amountsOf(report.Used) {
+	if counted != amountsOf(report.Used) {
 		tx.Changed.add(a, true)
 	}
 }
