@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -38,7 +39,13 @@ func TestEncryption(t *testing.T) {
 }
 
 func TestRotatingTheMasterKey(t *testing.T) {
-	play(t, 3, 3, []scenario{{"KeysWithTheBucketDown", keysWithTheBucketDown}, {"UnderLoad", rotateUnderLoad}})
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Testing.RecordEvery = time.Second // a restored cluster waits for three of these
+	}})
+	t.Run("KeysWithTheBucketDown", func(t *testing.T) { keysWithTheBucketDown(enter(t, cluster)) })
+	t.Run("UnderLoad", func(t *testing.T) { rotateUnderLoad(enter(t, cluster)) })
 }
 
 func (w *world) pushFile(o files.PushOptions, name string, data []byte) *api.Snapshot {
