@@ -88,7 +88,10 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 	if err := c.fetch(ctx, masters, cached.Roots); err != nil {
 		return nil, err
 	}
-	return c, c.save(masters)
+	if err := c.save(masters); err != nil { // the bucket has the keys, and Run tries again
+		o.Log.Warn("the node has no copy of the root keys on its disk yet", "error", err)
+	}
+	return c, nil
 }
 
 // Fatal reports whether an error from Open needs an operator.

@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
@@ -60,6 +61,8 @@ var ErrUnknownVersion = errors.New("this node does not have that root key")
 // A Ring holds the root keys in memory. It is safe for concurrent use.
 type Ring struct {
 	roots atomic.Pointer[[]Key] // it only grows
+	// wrappers has the cipher for layers' keys of each Version that has been used.
+	wrappers sync.Map
 }
 
 // NewRing returns a ring with the given root keys, the oldest first. A node gets

@@ -16,11 +16,18 @@ var ErrBadWrap = errors.New("the wrapped key does not open under this cluster's 
 // layerAEAD is XChaCha20-Poly1305. One subkey wraps the key of every new layer for
 // years, and AES-GCM's random nonces are safe for only 2^32 messages.
 func (r *Ring) layerAEAD(version Version) (cipher.AEAD, error) {
+	if known, found := r.wrappers.Load(version); found {
+		return known.(cipher.AEAD), nil
+	}
 	subkey, err := r.Subkey(LayerKeys, version)
 	if err != nil {
 		return nil, err
 	}
-	return chacha20poly1305.NewX(subkey[:])
+	aead, err := chacha20poly1305.NewX(subkey[:])
+	if err == nil {
+		r.wrappers.Store(version, aead)
+	}
+	return aead, err
 }
 
 // Wrap encrypts a layer's key for the catalog. The result has the version of the

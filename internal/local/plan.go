@@ -171,7 +171,7 @@ func checkOwnDirectory(dir string) error {
 	if Exists(dir) {
 		return nil
 	}
-	for _, pattern := range []string{clusterfile.Name, "node[0-9]*", "store[0-9]*.toml", "store[0-9]*/*", "postgres[0-9]*"} {
+	for _, pattern := range []string{clusterfile.Name, masterKeyName, "node[0-9]*", "store[0-9]*.toml", "store[0-9]*/*", "postgres[0-9]*"} {
 		found, err := fs.Glob(os.DirFS(dir), pattern)
 		if err != nil {
 			return err
