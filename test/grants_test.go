@@ -257,6 +257,10 @@ func grantIsForOneUse(w *world) {
 		life, err := m.sdk.Register(w.ctx, m.Name+"/"+token(), "1")
 		w.check(err)
 		w.wantError(failure(life.WithGrant(grant).Begin(w.ctx)), api.TokenMismatch)
+		// Idle shards forward a new chain by its token, which hides a second home. Busy ones do not.
+		if shardOf(life.ID()) != shardOf(m.Host.ID()) {
+			w.Fatalf("%s and %s have different homes", life.ID(), m.Host.ID())
+		}
 	}
 
 	old := w.grant(ada, m, s.Id, func(g *client.Grant) { g.Token = "00000001" + token()[8:] })
@@ -416,14 +420,19 @@ func userStaysInScope(w *world) {
 		"follows":                 failure(w.checkpoint(host, hold.Head(), client.PublishOptions{Follows: secret.Id})),
 		"a grant":                 failure(ada.host.WithGrant(w.grant(ada, w.newMachine(), fork.Id)).Pin(w.ctx, "")),
 	})
+	w.check(failure(w.sdk.SetName(w.ctx, victim.namespace+"/base:1", template.Id)))
+	for name, err := range ada.sdk.Names(w.ctx, "", template.Id) {
+		w.Errorf("a template shows another tenant's name for it: %v (%v)", name, err)
+	}
 	// Both keys are named ada, and both holders laptop.
 	w.wantErrors(api.PermissionDenied, map[string]error{
-		"another key's hold":   failure(ada.sdk.OpenHold(w.ctx, theirs.ID())),
-		"another key's holder": ada.sdk.Fence(w.ctx, victim.host.ID(), "no reason"),
-		"deleting a template":  ada.sdk.DeleteSnapshot(w.ctx, template.Id),
-		"naming a template":    failure(ada.sdk.SetName(w.ctx, ada.namespace+"/t:1", template.Id)),
-		"reading another's":    failure(ada.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: secret.Id})),
-		"status":               failure(ada.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})),
+		"another key's hold":         failure(ada.sdk.OpenHold(w.ctx, theirs.ID())),
+		"another key's holder":       ada.sdk.Fence(w.ctx, victim.host.ID(), "no reason"),
+		"deleting a template":        ada.sdk.DeleteSnapshot(w.ctx, template.Id),
+		"naming a template":          failure(ada.sdk.SetName(w.ctx, ada.namespace+"/t:1", template.Id)),
+		"reading another's":          failure(ada.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: secret.Id})),
+		"another's as a replacement": failure(ada.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: fork.Id, ReplacedBy: secret.Id})),
+		"status":                     failure(ada.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})),
 	})
 }
 

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -17,11 +18,14 @@ var (
 	hostLimits = fair.Limits{Places: 32, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
 	// One scheduler makes calls for many hosts.
 	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
+	// A listing can keep a core busy for longer than those turns. So it also needs one of these, until it is done.
+	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
-// overloadedTurn is how long a host's call keeps its places after it was told to back off. Refusing
-// the calls of many hosts whose tenant has too many waiting would otherwise fill a small node.
-const overloadedTurn = time.Second
+// penaltyTurn is how long a call keeps its places after a refusal that was costly to give. A seal
+// asks the store about up to 60 objects. And the calls of many hosts whose tenant has too many
+// waiting would fill a small node with their refusals.
+const penaltyTurn = time.Second
 
 // The costs of a call, in places.
 const (
@@ -73,10 +77,45 @@ func replyCost(call string) int {
 	switch {
 	case call == api.RepositoryServiceGetHoldProcedure, call == api.RepositoryServiceGetSnapshotProcedure:
 		return chainCost
-	case strings.Contains(call, "Service/List"), call == api.TenantServicePlanRetentionProcedure, call == "/metrics":
+	case listingPlaces(call) > 0:
 		return listingCost
 	}
 	return 0
+}
+
+// listingPlaces returns how many of listingLimits' places a call takes. Trunks carry no such call.
+func listingPlaces(call string) int {
+	switch {
+	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure:
+		return listingLimits.Places // these keep every shard busy
+	case strings.Contains(call, "Service/List"), call == "/metrics":
+		return 1
+	}
+	return 0
+}
+
+// admitRequest is admit for a plain request. The caller must end the listing's turn, which may be nil.
+func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, listing *fair.Turn, err error) {
+	v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
+	share := shareOf(who)
+	v, err = g.admit(req.Context(), v, share, plainCallCost, expectedSize(req))
+	if places := listingPlaces(v.call); places > 0 && err == nil {
+		listing, err = g.listingQueue.Enter(req.Context(), share, places)
+	}
+	return v, listing, err
+}
+
+// expectedSize assumes that a zipped request is large.
+func expectedSize(req *http.Request) int {
+	const (
+		leastZipped = 16 << 10
+		largest     = 1 << 20
+	)
+	size := int(min(max(req.ContentLength, 0), largest))
+	if req.Header.Get("Content-Encoding") != "" || req.Header.Get("Grpc-Encoding") == "gzip" {
+		return max(size, leastZipped)
+	}
+	return size
 }
 
 // end takes the outcome of the call. A refused call keeps its places for the longest turn, because
@@ -87,8 +126,10 @@ func (v visit) end(err error) {
 		v.guard.denials.add(v, err)
 	case api.Overloaded:
 		if v.who != nil && v.who.Role == certs.Host {
-			v.turn.EndAfter(overloadedTurn)
+			v.turn.EndAfter(penaltyTurn)
 		}
+	case api.LayerNotSealed:
+		v.turn.EndAfter(penaltyTurn)
 	case api.InvalidArgument, api.QuotaExceeded:
 	default:
 		v.turn.End()

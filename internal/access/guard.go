@@ -43,14 +43,15 @@ type Guard struct {
 	// Grants is for the node's shards too.
 	Grants *grants.Checker
 
-	catalog              Catalog
-	bucket               Bucket
-	ring                 *keyring.Ring
-	hosts                *hosts
-	revoked              *revocations
-	hostQueue, userQueue *fair.Queue
-	denials              *denials
-	log                  *slog.Logger
+	catalog Catalog
+	bucket  Bucket
+	ring    *keyring.Ring
+	hosts   *hosts
+	revoked *revocations
+	denials *denials
+	log     *slog.Logger
+
+	hostQueue, userQueue, listingQueue *fair.Queue
 }
 
 // Options are what a Guard needs.
@@ -69,11 +70,12 @@ type Options struct {
 func New(o Options) *Guard {
 	g := &Guard{
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
-		hosts:     newHosts(o.Catalog),
-		revoked:   openRevocations(o.Bucket, o.Dir),
-		hostQueue: fair.NewQueue(hostLimits, nil),
-		userQueue: fair.NewQueue(userLimits, nil),
-		denials:   newDenials(o.Dir, o.Log),
+		hosts:        newHosts(o.Catalog),
+		revoked:      openRevocations(o.Bucket, o.Dir),
+		hostQueue:    fair.NewQueue(hostLimits, nil),
+		userQueue:    fair.NewQueue(userLimits, nil),
+		listingQueue: fair.NewQueue(listingLimits, nil),
+		denials:      newDenials(o.Dir, o.Log),
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
 	return g
@@ -161,8 +163,8 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		} else if !isConsoleFile(req) { // a browser asks for many at once, and would lose the others
 			w.Header().Set("Connection", "close")
 		}
-		v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
-		v, err := g.admit(req.Context(), v, shareOf(who), plainCallCost, expectedSize(req))
+		v, listing, err := g.admitRequest(req, who)
+		defer listing.End()
 		if err == nil {
 			err = g.allowRequest(who, req)
 		}
@@ -175,15 +177,6 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 		// Only Intercept ends the visit. So a page, or a request that cannot be decoded, takes a whole turn.
 		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), visitKey{}, v)))
 	})
-}
-
-// expectedSize assumes much of a request that does not say how large it is, or is zipped.
-func expectedSize(req *http.Request) int {
-	const unknown = 16 << 10
-	if req.Header.Get("Content-Encoding") != "" || req.Header.Get("Grpc-Encoding") == "gzip" {
-		return max(unknown, int(min(req.ContentLength, 1<<20)))
-	}
-	return int(min(max(req.ContentLength, 0), 1<<20))
 }
 
 var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}

@@ -111,7 +111,7 @@ func (g *Guard) getsHeldSnapshot(ctx context.Context, who *certs.Identity, req *
 }
 
 // getsHeldName lets a host see only the names of snapshots that it may see. A name can
-// move at any moment, so checkReply decides, on the answer itself.
+// move at any moment, so checkNameOfHost decides, on the answer itself.
 func (g *Guard) getsHeldName(ctx context.Context, who *certs.Identity, req *api.GetNameRequest) error {
 	if err := g.citesOwnHolds(ctx, who, req); err != nil {
 		return err
@@ -119,14 +119,9 @@ func (g *Guard) getsHeldName(ctx context.Context, who *certs.Identity, req *api.
 	return g.Grants.ReadLayer(ctx, g.catalog, callerOf(who), req.CitedHolds, "")
 }
 
-// checkReply is for the one call that cannot be judged by its request alone. It is given the
-// call's outcome, and returns the error for the caller. A host gets the same error for another
-// tenant's name as for one that does not exist, so that it cannot find out which do.
-func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, reply any, failure error) error {
-	req, getsName := request.(*api.GetNameRequest)
-	if !getsName || who.Role != certs.Host || !g.Grants.Required {
-		return failure
-	}
+// checkNameOfHost is given the outcome of a host's GetName, and returns the error for it. That is the same
+// for another tenant's name as for one that does not exist, so that a host cannot find out which do.
+func (g *Guard) checkNameOfHost(ctx context.Context, who *certs.Identity, req *api.GetNameRequest, reply any, failure error) error {
 	if failure == nil {
 		failure = g.Grants.ReadSnapshot(ctx, g.catalog, callerOf(who), req.CitedHolds, reply.(*api.GetNameResponse).Snapshot)
 	}

@@ -150,3 +150,15 @@ func callerOf(who *certs.Identity) *api.Caller {
 		Read: who.ReadOnly, Write: who.Namespaces, SignsGrants: who.SignsGrants,
 	}
 }
+
+// checkReply is for the two calls that cannot be judged by their requests alone. It is
+// given a call's outcome, and returns the error for the caller.
+func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, reply any, failure error) error {
+	if req, ok := request.(*api.GetNameRequest); ok && who.Role == certs.Host && g.Grants.Required {
+		return g.checkNameOfHost(ctx, who, req, reply, failure)
+	}
+	if listing, ok := reply.(*api.ListNamesResponse); ok && who.Role == certs.User && failure == nil {
+		dropOthersNames(who, listing)
+	}
+	return failure
+}

@@ -81,6 +81,13 @@ func (g *Guard) listsNames(ctx context.Context, who *certs.Identity, req *api.Li
 	return nameInScope(who, readable(who), req.Prefix)
 }
 
+// dropOthersNames is needed because an admin can give a shared snapshot a name in any
+// namespace, and because the prefix of a pattern also matches names with no slash.
+func dropOthersNames(who *certs.Identity, listing *api.ListNamesResponse) {
+	scope := readable(who)
+	listing.Names = slices.DeleteFunc(listing.Names, func(n *api.Name) bool { return nameInScope(who, scope, n.Name) != nil })
+}
+
 // setsName needs the right to write to the snapshot too, because a name keeps its owner from deleting it.
 func (g *Guard) setsName(ctx context.Context, who *certs.Identity, req *api.SetNameRequest) error {
 	if err := nameInScope(who, writable(who), req.Name); err != nil || req.Snapshot == "" {

@@ -141,7 +141,18 @@ func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.
 	if !apikey.Scope(req.Caller.Write).Has(snapshot.Namespace) {
 		return api.Errorf(api.PermissionDenied, "the user %q may delete only in the namespaces %q", req.Caller.Name, req.Caller.Write)
 	}
-	return nil
+	if req.ReplacedBy == "" {
+		return nil
+	}
+	// The shard compares the two, which would tell of another tenant's snapshot. A forgotten one tells nothing.
+	err = c.ReadSnapshot(ctx, catalog, req.Caller, nil, req.ReplacedBy)
+	switch api.ReasonOf(err) {
+	case api.NotFound:
+		return nil
+	case api.NotGranted:
+		return api.Errorf(api.PermissionDenied, "replaced_by: the user %q may not read that snapshot", req.Caller.Name)
+	}
+	return err
 }
 
 // Seal decides whether the caller may seal a layer.

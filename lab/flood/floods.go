@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -22,6 +21,7 @@ type attacker struct {
 	machine
 	stage
 	hold  *client.Hold
+	draft *client.Draft
 	trunk *trunk.Client
 	json  api.RepositoryServiceClient
 	user  api.RepositoryServiceClient
@@ -39,6 +39,7 @@ var floods = map[string]flood{
 	"pins":      {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
 	"json":      {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
 	"adds":      {1, 500, attacker.addMany},
+	"seals":     {1, 500, attacker.sealMissing},
 	"refused":   {1, 2000, attacker.delete},
 	"ungranted": {1, 2000, attacker.pinWithNoGrant},
 	"topology":  {1, 2000, attacker.topology},
@@ -67,6 +68,12 @@ func (a attacker) addMany(ctx context.Context) error {
 	if err == nil {
 		_, err = a.trunk.Release(ctx, &api.ReleaseRequest{Hold: added.Hold.Id})
 	}
+	return err
+}
+
+// sealMissing has a node ask the store about 60 layers that were never uploaded.
+func (a attacker) sealMissing(ctx context.Context) error {
+	_, err := a.trunk.Seal(ctx, &api.SealRequest{Layer: a.draft.Head(), CitedHolds: []string{a.draft.ID()}})
 	return err
 }
 
@@ -99,19 +106,22 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	if err != nil {
 		return nil, err
 	}
-	var asHost, asUser *http.Client
-	asHost, err = m.config.HTTP()
+	draft, err := m.Citing(hold.ID()).AddLayers(ctx, "", layers(60)...)
 	if err != nil {
 		return nil, err
 	}
-	asUser, err = s.asUser().HTTP()
+	asHost, err := m.config.HTTP()
+	if err != nil {
+		return nil, err
+	}
+	asUser, err := s.asUser().HTTP()
 	if err != nil {
 		return nil, err
 	}
 	var attackers []attacker
 	for _, url := range s.Nodes {
 		a := attacker{
-			machine: m, stage: s, hold: hold, trunk: trunk.NewClient(url, asHost),
+			machine: m, stage: s, hold: hold, draft: draft, trunk: trunk.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
 			user: api.NewRepositoryServiceClient(asUser, url),
 		}
