@@ -175,8 +175,8 @@ func (b Builder) begin(dataSize int64) *buildJob {
 		job.index.sealer = newSealer(job.object.Key)
 		job.index.ancestors = ancestors
 	}
-	// The workers wait for each other while the table grows, so it starts with room for up to 1 GiB.
-	job.blocks = blockTable{index: job.index, numbers: make(map[Sum]uint32, min(dataSize, 1<<30)/BlockSize)}
+	// The workers wait for each other while the table grows, so it starts with room for all blocks.
+	job.blocks = blockTable{index: job.index, numbers: newSumTable(int(min(dataSize/BlockSize, maxRemembered)))}
 	return job
 }
 

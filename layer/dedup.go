@@ -3,7 +3,7 @@ package layer
 import "errors"
 
 const (
-	// maxRemembered bounds the table of a build to about 70 MiB. Blocks after
+	// maxRemembered bounds the table of a build to about 64 MiB. Blocks after
 	// the first 8 GiB are still compared with those, but not with each other.
 	maxRemembered = 2 << 20
 	// maxJumps bounds the extents that duplicates add to an index. A file that
@@ -16,7 +16,7 @@ var errTooManyBlocks = errors.New("a layer can have at most 16 TiB of blocks")
 // A blockTable numbers the distinct blocks of a new layer, and writes out their sums.
 type blockTable struct {
 	index   *index
-	numbers map[Sum]uint32
+	numbers *sumTable
 	last    int64 // the number that was given out last
 	jumps   int
 
@@ -26,7 +26,7 @@ type blockTable struct {
 
 // number returns the number of a block, and whether the caller must store it.
 func (t *blockTable) number(sum Sum, scratch *spool) (n int64, isNew bool, err error) {
-	known, found := t.numbers[sum]
+	known, found := t.numbers.find(sum)
 	follows := int64(known) == t.last+1
 	if found && (follows || t.jumps < maxJumps) {
 		if !follows {
@@ -40,8 +40,8 @@ func (t *blockTable) number(sum Sum, scratch *spool) (n int64, isNew bool, err e
 	}
 	t.last = t.index.blocks
 	t.index.blocks++
-	if len(t.numbers) < maxRemembered {
-		t.numbers[sum] = uint32(t.last)
+	if t.last < maxRemembered {
+		t.numbers.add(sum)
 	}
 	t.page = append(t.page, sum[:]...)
 	if len(t.page) == sumsPerPage*sumSize {

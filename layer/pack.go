@@ -180,6 +180,7 @@ func (job *buildJob) numberInOrder(s *share, w *worker) {
 
 // numberBlocks adds the share's extents to its file, and marks the blocks that the layer does not have yet.
 func (w *worker) numberBlocks(s *share) error {
+	w.job.blocks.numbers.warm(w.blocks)
 	for _, e := range w.changes {
 		if e.at != zeros {
 			block := &w.blocks[e.at]
