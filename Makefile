@@ -23,6 +23,10 @@ demo: build ## Start a cluster, run the main job where one can watch it, and cle
 demo-vm: build system-packages .tools/vm/disk ## Checkpoint a real VM, fork it, and resume it on a cold host (needs root, /dev/fuse, and Debian on x86-64)
 	go run ./examples/vm
 
+.PHONY: test-demo-vm
+test-demo-vm: system-packages .tools/vm/disk ## Show that the checks of demo-vm and bench-vm can fail (needs what demo-vm needs)
+	go test -tags large -count=1 -v ./examples/vm
+
 .PHONY: bench-vm
 bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (45 minutes; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
 	@(for program in restic zstd; do command -v $$program || exit; done) >/dev/null \

@@ -60,7 +60,7 @@ func run(ctx context.Context, options testbed.Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
-	d.sdk, err = client.New(client.Config{Nodes: d.Cluster.File().URLs()})
+	d.sdk, err = d.NewClient()
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ var scenarios = []scenario{
 	{"requests", 4, (*bench).requests},
 	{"forks", 4, (*bench).forks},
 	{"crowd", 6, (*bench).crowd},
+	{"age", 4, (*bench).age},
 	{"others", 4, (*bench).others},
 }
 
@@ -40,6 +41,7 @@ type bench struct {
 
 	rounds, generations  int
 	crowdSize, forkCount int
+	checkpoints          int
 	pushBinary           string
 
 	// snapshot is the sandbox's newest checkpoint. No VM has been resumed from it yet.
@@ -59,6 +61,7 @@ func main() {
 	flag.IntVar(&b.generations, "generations", 5, "how many checkpoints the sandbox makes, each on a new host, before anything is measured")
 	flag.IntVar(&b.crowdSize, "crowd", 20, "how many sandboxes are resumed at once; each needs 2 GiB of memory and of TMPDIR")
 	flag.IntVar(&b.forkCount, "forks", 50, "how many forks are resumed on one host")
+	flag.IntVar(&b.checkpoints, "checkpoints", 2500, "how many checkpoints the sandbox makes as it ages")
 	flag.IntVar(&b.seed, "seed", 1, "chooses the guest's work")
 	flag.Parse()
 	options.AgentFlags = strings.Fields(*agentFlags)

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/lab/guest"
 	"github.com/tidemark/tidemark/lab/slowstore"
@@ -93,6 +94,11 @@ func (t *Testbed) Close() error {
 	err := t.Cluster.Close()
 	t.Store.Close()
 	return errors.Join(err, os.RemoveAll(t.Dir))
+}
+
+// NewClient returns a client of the cluster, which the caller closes.
+func (t *Testbed) NewClient() (*client.Client, error) {
+	return client.New(client.Config{Nodes: t.Cluster.File().URLs()})
 }
 
 // NewDir makes a directory whose name begins with the prefix.

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/guest"
+	"github.com/tidemark/tidemark/lab/testbed"
+)
+
+const (
+	// An ageing sandbox moves to a new host after checkpointsPerHost checkpoints.
+	checkpointsPerHost = 100
+	// Before each checkpoint it changes 1 MiB of its heap, except that it does its varied work once in workEvery.
+	workEvery = 25
+)
+
+// age gives a fork of the sandbox thousands of checkpoints and keeps only the
+// newest. Then it compares cold resumes of that one and of the snapshot that it began with.
+func (b *bench) age(ctx context.Context) error {
+	last := b.snapshot
+	for range b.checkpoints / checkpointsPerHost {
+		err := b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
+			last, err = b.visit(ctx, h, last)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for round := range b.rounds {
+		var young, old timing
+		resume := func(snapshot string, t *timing) func() error {
+			return func() error {
+				return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
+					*t, err = resumeOnce(func() (*guest.VM, error) { return h.Run(ctx, volume, snapshot) }, newCommand, round == 0)
+					return err
+				})
+			}
+		}
+		err := inTurn(round, resume(b.snapshot, &young), resume(last, &old))
+		if err != nil {
+			return err
+		}
+		b.results.add("aged, first answer s", old.firstAnswer)
+		b.results.add("aged, first answer over the first's", old.firstAnswer/young.firstAnswer)
+		b.results.add("aged, new command over the first's", old.done/young.done)
+	}
+	return nil
+}
+
+// visit resumes a snapshot, takes checkpointsPerHost checkpoints, and returns the only one that it leaves.
+func (b *bench) visit(ctx context.Context, h *testbed.Host, last string) (string, error) {
+	vm, _, err := timeResume(func() (*guest.VM, error) { return h.Run(ctx, volume, last) }, seenCommand)
+	if err != nil {
+		return "", err
+	}
+	sdk, err := b.NewClient()
+	if err != nil {
+		return "", err
+	}
+	defer sdk.Close(ctx)
+	for i := 1; i <= checkpointsPerHost; i++ {
+		if i%workEvery == 0 {
+			_, err = vm.Ask("work", b.nextSeed())
+		} else {
+			_, err = vm.Ask("dirty", b.nextSeed(), 1)
+		}
+		if err != nil {
+			return "", err
+		}
+		saved, err := h.Agent.CheckpointVolume(ctx, &api.CheckpointVolumeRequest{Name: volume, Last: i == checkpointsPerHost})
+		if err == nil && last != b.snapshot {
+			err = sdk.DeleteSnapshot(ctx, last)
+		}
+		if err != nil {
+			return "", err
+		}
+		last = saved.Snapshot.Id
+	}
+	list, err := h.Agent.ListVolumes(ctx, &api.ListVolumesRequest{})
+	for _, v := range list.GetVolumes() {
+		b.results.add("aged, depth", float64(v.Depth))
+		b.results.add("aged, chain stored over readable", float64(v.StoredBytes)/float64(v.VisibleBytes))
+	}
+	return last, err
+}
