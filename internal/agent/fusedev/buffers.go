@@ -3,7 +3,9 @@ package fusedev
 import (
 	"os"
 	"sync"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,7 +24,7 @@ func (b *bufferStack) take() []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.free) == 0 {
-		return newResidentBuffer()
+		b.free = newBuffers()
 	}
 	last := len(b.free) - 1
 	buffer := b.free[last]
@@ -37,14 +39,36 @@ func (b *bufferStack) put(buffer []byte) {
 	<-b.places
 }
 
-// newResidentBuffer returns a buffer whose pages are all present. If the kernel
-// has to fault a page in for a process that is being killed, it fails the request
-// with EIO, and does not leave it for the next server.
-func newResidentBuffer() []byte {
-	buffer := make([]byte, requestBufferSize)
-	for i := 0; i < len(buffer); i += os.Getpagesize() {
-		buffer[i] = 1
+const (
+	hugePageSize = 2 << 20
+	// slabSize is how much memory is set aside for buffers at a time.
+	slabSize = 4 * hugePageSize
+)
+
+// newBuffers returns some buffers in huge pages. The kernel looks up each page of a buffer as it copies
+// a request there, which with small pages took a seventh of the time of a large write.
+func newBuffers() [][]byte {
+	slab, err := unix.Mmap(-1, 0, slabSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		slab = make([]byte, slabSize)
 	}
-	_ = unix.Mlock(buffer) // without the right to lock pages, they may still be swapped out
-	return buffer
+	_ = unix.Madvise(slab, unix.MADV_HUGEPAGE) // small pages work too
+	makeResident(slab)
+	// The data of a write begins where a page does, so that whole pages are copied.
+	skip := os.Getpagesize() - int(unsafe.Sizeof(fuse.WriteIn{}))
+	stride := maxTransfer + 2*os.Getpagesize()
+	var buffers [][]byte
+	for ; len(slab) >= stride; slab = slab[stride:] {
+		buffers = append(buffers, slab[skip:][:requestBufferSize:requestBufferSize])
+	}
+	return buffers
+}
+
+// makeResident makes all pages present. If the kernel has to fault a page in for a process that
+// is being killed, it fails the request with EIO, and does not leave it for the next server.
+func makeResident(memory []byte) {
+	for i := 0; i < len(memory); i += os.Getpagesize() {
+		memory[i] = 1
+	}
+	_ = unix.Mlock(memory) // without the right to lock pages, they may still be swapped out
 }
