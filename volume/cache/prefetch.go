@@ -11,8 +11,9 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// prefetchStreams is how many requests one prefetch waits for at once.
-const prefetchStreams = 32
+// prefetchStreams is how many requests one prefetch waits for at once. The host's slots bound the large ones.
+// Hot pages that many generations have rewritten lie in many small ranges, which must not take many round trips.
+var prefetchStreams = [...]int{Soon: 256, Background: 32}
 
 // Prefetch returns once the stored bytes of some ranges of a file have been
 // fetched. It neither decodes nor verifies them. Earlier ranges are asked for
@@ -45,7 +46,7 @@ func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent
 	for _, r := range ranked {
 		wants = append(wants, r.want)
 	}
-	return c.prefetch(ctx, wants)
+	return c.prefetch(ctx, wants, priority)
 }
 
 // PrefetchSums is Prefetch for the sums of all the chain's blocks, which are 0.4%
@@ -59,14 +60,14 @@ func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
 			wants = append(wants, c.want(i, span{at, min(end, at+maxRun)}, priority))
 		}
 	}
-	return c.prefetch(ctx, wants)
+	return c.prefetch(ctx, wants, priority)
 }
 
-func (c *Chain) prefetch(ctx context.Context, wants []want) error {
+func (c *Chain) prefetch(ctx context.Context, wants []want, priority Priority) error {
 	group, fetching := errgroup.WithContext(ctx)
-	group.SetLimit(prefetchStreams)
+	group.SetLimit(prefetchStreams[priority])
 	for _, w := range wants {
-		if fetching.Err() != nil || w.priority == Background && !c.cache.disk.usable() {
+		if fetching.Err() != nil || priority == Background && !c.cache.disk.usable() {
 			break
 		}
 		group.Go(func() error { return c.cache.persist(fetching, w, nil, nil) })

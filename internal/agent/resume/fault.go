@@ -10,11 +10,20 @@ const (
 	// maxFollowing bounds the goroutines that follow up reads. A read that finds no room is not followed up.
 	maxFollowing = 256
 	// pushReach is how far from a fault the pages of its chunk are looked for.
-	pushReach = 1 << 20
+	pushReach = 256 << 10
+	// A region of memory is pushed whole after so many faults in it. Pushing it costs about as
+	// much of the processor as the larger number of faults do, so a busy host waits for those.
+	idleFaults = 4
+	busyFaults = 16
 )
 
-// regionSize is the unit in which files are fetched ahead.
-const regionSize = 2 << 20
+const (
+	// regionSize is the unit in which files are fetched ahead.
+	regionSize = 2 << 20
+	// An area is so many aligned regions. That of a disk is filled once busyRegions of them have been read.
+	areaRegions = 16
+	busyRegions = 2
+)
 
 // A region is an aligned part of a file, by its number.
 type region struct {
@@ -24,6 +33,15 @@ type region struct {
 
 func (r region) extent() layer.Extent {
 	return layer.Extent{Offset: r.number * regionSize, Length: regionSize}
+}
+
+// area returns the regions of the area that r lies in.
+func (r region) area() []region {
+	regions := make([]region, areaRegions)
+	for i := range regions {
+		regions[i] = region{r.file, r.number/areaRegions*areaRegions + int64(i)}
+	}
+	return regions
 }
 
 // Reading tells of a read that is about to begin, of the memory file or of another
@@ -39,32 +57,90 @@ func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	if file == image.Name() && m.isLoading() {
 		return
 	}
-	isFirst := m.claim(r)
+	isFirst, regionsRead := m.claim(r)
 	if !isFirst {
 		return
 	}
 	p.follow(func() {
 		m.report("fetching around a read", m.chain.Prefetch(m.ctx, file, []layer.Extent{r.extent()}, cache.Soon))
 	})
+	if file != image.Name() && regionsRead == busyRegions {
+		go m.fill(file, r.area())
+	}
 }
 
-// claim reports whether this is the first call for a region.
-func (m *memory) claim(r region) bool {
+// claim reports whether this is the first call for a region, and if so, for how many regions of its area there have been calls.
+func (m *memory) claim(r region) (isFirst bool, inArea int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	isFirst := !m.fetched[r]
+	if m.fetched[r] {
+		return false, 0
+	}
 	m.fetched[r] = true
-	return isFirst
+	for _, neighbour := range r.area() {
+		if m.fetched[neighbour] {
+			inArea++
+		}
+	}
+	return true, inArea
 }
 
 // Faulted tells of a page of the memory file that has just been read. The rest of its
 // chunk has been decoded with it, and is pushed, which spares the VM those faults.
-// This is what brings pages back after the kernel has evicted them. Faulted does not wait.
+// This is what brings pages back after the kernel has evicted them. A VM that keeps faulting
+// in one region is likely to go through all of it, and gets that pushed. Faulted does not wait.
 func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
 	m := p.readable(image)
-	if m != nil {
-		p.follow(func() { m.report("pushing around a fault", m.pushAround(offset)) })
+	if m == nil {
+		return
 	}
+	p.follow(func() {
+		m.report("pushing around a fault", m.pushAround(offset))
+		m.report("pushing the region of a fault", m.pushRegionIfDue(offset))
+	})
+}
+
+// pushRegionIfDue counts a fault, and pushes its region if that has had enough of them.
+func (m *memory) pushRegionIfDue(offset int64) error {
+	r := region{m.image.Name(), offset / regionSize}
+	isDue := m.countFault(r)
+	if !isDue {
+		return nil
+	}
+	defer m.forgetFaults(r)
+	// Guests mostly allocate upwards, so what follows the fault comes first.
+	start := r.extent().Offset
+	return m.push([]layer.Extent{{Offset: offset, Length: start + regionSize - offset}, {Offset: start, Length: offset - start}})
+}
+
+// beingPushed stands for the count of a region's faults until forgetFaults.
+const beingPushed = -1
+
+// countFault reports whether the caller must push the region.
+func (m *memory) countFault(r region) bool {
+	enough := idleFaults
+	if m.cores.isBusy() {
+		enough = busyFaults
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A VM that has overtaken its working set is about to get those pages anyway.
+	if m.loading || m.faults[r] == beingPushed {
+		return false
+	}
+	m.faults[r]++
+	if m.faults[r] < enough {
+		return false
+	}
+	m.faults[r] = beingPushed
+	return true
+}
+
+// forgetFaults lets a region be pushed again, in case the kernel evicts it.
+func (m *memory) forgetFaults(r region) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.faults, r)
 }
 
 func (p *Prefetcher) follow(work func()) {

@@ -46,23 +46,32 @@ func (b *budget) spend(ctx context.Context, bytes int64) error {
 	return nil
 }
 
-// fill fetches the rest of the memory file into the cache on disk. It leaves the
+// fillMemory fills the cache with the whole memory file.
+func (m *memory) fillMemory() {
+	if m.chain != nil {
+		m.fill(m.image.Name(), m.fillOrder())
+	}
+}
+
+// fill fetches some regions of a file into the cache on disk. It leaves the
 // bytes compressed, since the VM will never touch most of them.
-func (m *memory) fill() {
-	if m.chain == nil || m.budget == nil {
+func (m *memory) fill(name string, regions []region) {
+	if m.budget == nil {
 		return
 	}
-	name := m.image.Name()
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(fillSteps)
-	left := m.o.FillLimit
 	deadline := time.Now().Add(maxPostponement)
-	for step := range slices.Chunk(m.fillOrder(), int(fillStep/regionSize)) {
+	for some := range slices.Chunk(regions, int(fillStep/regionSize)) {
+		var step []layer.Extent
+		for _, r := range some {
+			step = append(step, r.extent())
+		}
 		m.stages.yield(ctx, fillStage)
 		m.cores.await(ctx, deadline)
 		missing := m.chain.Missing(name, step)
-		left -= missing
-		if left < 0 || ctx.Err() != nil || m.budget.spend(ctx, missing) != nil {
+		filled := m.filled.Add(missing)
+		if filled > m.o.FillLimit || ctx.Err() != nil || m.budget.spend(ctx, missing) != nil {
 			break
 		}
 		if missing > 0 {
@@ -77,16 +86,16 @@ const maxFilledSize = 1 << 40
 
 // fillOrder returns all regions of the memory file. Those around the working set come
 // first, because a command that is new runs mostly in the same parts of memory as the old ones.
-func (m *memory) fillOrder() []layer.Extent {
-	var order []layer.Extent
+func (m *memory) fillOrder() []region {
+	var order []region
 	isHot := map[int64]bool{}
 	for _, number := range m.set.regionsByHeat() {
 		isHot[number] = true
-		order = append(order, region{number: number}.extent())
+		order = append(order, region{m.image.Name(), number})
 	}
 	for number := int64(0); number*regionSize < min(m.image.Size(), maxFilledSize); number++ {
 		if !isHot[number] {
-			order = append(order, region{number: number}.extent())
+			order = append(order, region{m.image.Name(), number})
 		}
 	}
 	return order

@@ -129,7 +129,7 @@ func (l *learner) add(pid int, pages []uint32) bool {
 
 // Record gives a checkpoint a new working set, if the one that it inherits has gone
 // stale. The new one has the pages that the volume's VM has touched, in that order,
-// and then those that earlier generations touched. Record waits for no request.
+// mixed with those that earlier generations touched. Record waits for no request.
 func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	l := p.learnerOf(checkpoint.Volume())
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
@@ -148,7 +148,7 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	if inherited == nil {
 		inherited = l.memory.set
 	}
-	learnt := l.touched.followedBy(l.memory.set)
+	learnt := l.touched.mergedWith(l.memory.set)
 	if inherited.servesAs(learnt) {
 		return nil
 	}

@@ -25,8 +25,8 @@ const (
 	streams = 128
 )
 
-// pushedStages is how many stages are always pushed into the page cache. A busy host only fetches the others.
-const pushedStages = 2
+// maxPushDelay is how long a busy host puts off pushing the second stage. The VMs need the cores to wake up meanwhile.
+const maxPushDelay = time.Second
 
 // open opens the chain, and reads the working set's list.
 func (m *memory) open() {
@@ -96,7 +96,7 @@ func (m *memory) load() {
 		if start == end {
 			return
 		}
-		err := m.loadStage(stage, m.set[start:end])
+		err := m.loadStage(stage, runsOf(m.set[start:end]))
 		if err != nil {
 			m.report("loading a working set", err)
 			return
@@ -105,14 +105,25 @@ func (m *memory) load() {
 	}
 }
 
-func (m *memory) loadStage(stage int, pages []uint32) error {
+// loadStage fetches a stage at once, which is cheap and spares the VM its waits for the store. Decoding
+// and pushing cost four times as much, so a busy host puts that off for the second stage, and leaves the last to faults.
+func (m *memory) loadStage(stage int, ranges []layer.Extent) error {
 	leave := m.stages.enter(stage)
 	defer leave()
 	m.stages.yield(m.ctx, stage)
-	if stage >= pushedStages && m.cores.isBusy() {
-		return m.chain.Prefetch(m.ctx, m.image.Name(), runsOf(pages), cache.Soon)
+	if stage > 0 && m.cores.isBusy() {
+		err := m.chain.Prefetch(m.ctx, m.image.Name(), ranges, cache.Soon)
+		if err != nil || stage == lastStage {
+			return err
+		}
+		m.cores.await(m.ctx, time.Now().Add(maxPushDelay))
 	}
-	plan := m.plan(pages)
+	return m.push(ranges)
+}
+
+// push fetches some ranges of the memory file, the earlier ones first, and puts them into the page cache.
+func (m *memory) push(ranges []layer.Extent) error {
+	plan := m.plan(ranges)
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(streams)
 	group.Go(func() error {
@@ -134,9 +145,9 @@ type plan struct {
 
 func (m *memory) file() *layer.Image { return m.chain.Layers().Image(m.image.Name()) }
 
-func (m *memory) plan(pages []uint32) *plan {
+func (m *memory) plan(ranges []layer.Extent) *plan {
 	p := &plan{pieces: map[*layer.Chunk][]layer.Piece{}, places: map[*layer.Chunk]int{}}
-	for place, run := range runsOf(pages) {
+	for place, run := range ranges {
 		for piece := range m.file().Pieces(run.Offset, run.Length) {
 			if piece.Chunk == nil {
 				p.zeros = append(p.zeros, piece)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
@@ -31,7 +32,7 @@ type Options struct {
 	Touched func(pid int, image *volume.Image) ([]uint32, error)
 	// FillRate is the host's budget for the background fill, in bytes a second. With zero, nothing is filled.
 	FillRate int64
-	// FillLimit is the most bytes that are filled for one memory file.
+	// FillLimit is the most bytes that are filled for one memory file and the disks beside it.
 	FillLimit int64
 	Log       *slog.Logger
 }
@@ -66,11 +67,14 @@ type memory struct {
 	set    workingSet
 	// pushing has each neighbourhood that is being pushed.
 	pushing sync.Map
+	// filled counts the bytes that fills have asked for, of the memory and of the disks beside it.
+	filled atomic.Int64
 
 	mu       sync.Mutex
 	loading  bool
 	loadedAt time.Time
 	fetched  map[region]bool
+	faults   map[region]int // since the region was last pushed
 }
 
 // New returns a Prefetcher that has nothing to do yet.
@@ -107,7 +111,7 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 		}
 		m.load()
 		if isNew {
-			m.fill()
+			m.fillMemory()
 		}
 	}()
 }
@@ -122,7 +126,7 @@ func (p *Prefetcher) Adopt(image *volume.Image) {
 	if isNew {
 		go func() {
 			m.open()
-			m.fill()
+			m.fillMemory()
 		}()
 	}
 }
@@ -136,7 +140,7 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 	m = &memory{
 		Prefetcher: p, image: image,
 		opened: make(chan struct{}), listed: make(chan struct{}),
-		fetched: map[region]bool{},
+		fetched: map[region]bool{}, faults: map[region]int{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.images[image] = m

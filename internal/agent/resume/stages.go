@@ -10,8 +10,11 @@ import (
 // 24 MiB are about what a VM needs to wake up, and the first 48 MiB what it needs for a command.
 var stageEnds = [...]int{6144, 12288, maxPages}
 
-// fillStage comes after those of the working sets.
-const fillStage = len(stageEnds)
+const (
+	lastStage = len(stageEnds) - 1
+	// fillStage comes after those of the working sets.
+	fillStage = len(stageEnds)
+)
 
 func stageOf(place int) int {
 	for stage, end := range stageEnds {

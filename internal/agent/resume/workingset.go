@@ -86,6 +86,21 @@ func (w workingSet) followedBy(later []uint32) workingSet {
 	return joined
 }
 
+// mergedWith returns the set that follows from w, the pages that a VM has touched, and from the set that it
+// inherited. What a VM needs first varies from one resume to the next, so an inherited page that this VM
+// needed late or never does not go to the end. It moves back to about twice its place in each generation.
+func (w workingSet) mergedWith(inherited workingSet) workingSet {
+	var merged workingSet
+	for place, page := range w {
+		merged = append(merged, page)
+		if place%2 == 1 && len(inherited) > 0 {
+			merged = append(merged, inherited[0])
+			inherited = inherited[1:]
+		}
+	}
+	return workingSet(nil).followedBy(append(merged, inherited...))
+}
+
 // servesAs reports whether w is nearly as good as a newer set. It is, if few of
 // that one's pages are missing from w or come much later in it.
 func (w workingSet) servesAs(newer workingSet) bool {

@@ -87,3 +87,20 @@ func TestWhenASetIsStale(t *testing.T) {
 		t.Error("no set at all is as good as a small one")
 	}
 }
+
+func TestAnInheritedPageMovesBackALittleInEachGeneration(t *testing.T) {
+	const early = 1 << 17
+	set := append(pagesFrom(0, 500), early)
+	touched := pagesFrom(0, 20000)
+	for range 3 {
+		before := slices.Index(set, early)
+		set = touched.mergedWith(set)
+		place := slices.Index(set, early)
+		if place <= before || place > 3*before || len(set) != len(touched)+1 {
+			t.Fatalf("the page went from place %d to %d, of %d", before, place, len(set))
+		}
+	}
+	if !slices.Equal(touched.mergedWith(touched), touched) {
+		t.Error("a VM that did the same as its parent has another working set")
+	}
+}
