@@ -1149,6 +1149,7 @@ func (x *ListHoldersResponse) GetNextPageToken() string {
 type HeartbeatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Problems      []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1189,13 @@ func (x *HeartbeatRequest) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type HeartbeatResponse struct {
@@ -3711,9 +3719,10 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"l\n" +
 	"\x13ListHoldersResponse\x12-\n" +
 	"\aholders\x18\x01 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"*\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"F\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\"4\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1a\n" +
+	"\bproblems\x182 \x03(\tR\bproblems\"4\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\"o\n" +

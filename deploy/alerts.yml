@@ -71,11 +71,17 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} has the problem {{ $labels.kind }}; tidemark status says what to do."
       - alert: TidemarkShardHasProblem
-        expr: max by (job, shard, kind) (tidemark_shard_problem) > 0
+        expr: max by (job, shard, kind) (tidemark_shard_problem{kind!~"agent_.*"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has the problem {{ $labels.kind }}; tidemark status says what to do."
+      - alert: TidemarkAgentHasProblem
+        expr: max by (job, kind) (tidemark_shard_problem{kind=~"agent_.*"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A host's agent has the problem {{ $labels.kind }}; tidemark status names the hosts."
 
   - name: tidemark-backups
     rules:

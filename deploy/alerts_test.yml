@@ -26,6 +26,7 @@ tests:
       - {series: 'tidemark_node_problem{instance="a", kind="unreadable_format"}', values: _x10 1+0x60}
       - {series: 'tidemark_node_problem{instance="b", kind="for_one_scrape"}', values: _x65 1 stale}
       - {series: 'tidemark_shard_problem{shard="0", kind="none"}', values: 0+0x70}
+      - {series: 'tidemark_shard_problem{shard="0", kind="agent_disk_low"}', values: _x10 1+0x60}
       - {series: 'tidemark_shard_problem{shard="1", kind="any"}', values: _x10 1+0x60}
       - {series: 'tidemark_shard_problem{shard="2", kind="for_one_scrape"}', values: _x65 1 stale}
       - {series: 'tidemark_backup_every_seconds{job="late"}', values: 600+0x70}
@@ -51,4 +52,5 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkBackupIsOld"}'}
           - {value: 1, labels: '{alertname="TidemarkNodeHasProblem"}'}
+          - {value: 1, labels: '{alertname="TidemarkAgentHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkShardHasProblem", shard="1"}'}

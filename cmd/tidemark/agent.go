@@ -58,6 +58,7 @@ func init() {
 	flags.Var((*byteSize)(&f.CacheBytes), "cache-size", "the most that the cache takes on disk")
 	flags.Var((*byteSize)(&f.MemoryBytes), "max-memory", "the most memory that the agent takes")
 	flags.Var((*byteSize)(&f.FillRate), "fill-rate", "how much memory of resumed VMs is fetched in the background each second, on average; 0 turns that off")
+	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,6 +51,8 @@ type Options struct {
 	MemoryBytes int64
 	// FillRate is the budget of the background fill, in bytes a second. Zero turns the fill off.
 	FillRate int64
+	// Nice is the server's nice value. With zero it keeps the one that it has inherited.
+	Nice int
 	// Host is the name under which the machine registers.
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
@@ -66,8 +69,10 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
-	health health.Registry
-	locks  keyedLocks
+	health   health.Registry
+	locks    keyedLocks
+	captures *vmm.Allowance
+	kinds    atomic.Pointer[[]string] // of the problems, for heartbeats
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -83,8 +88,15 @@ type agent struct {
 // Serve runs a server until ctx ends, the mount ends, or the host needs a new life.
 // The process must then exit, which releases what the next server waits for.
 func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
-	// The rest of the allowance is for the program's code and its threads' stacks.
-	debug.SetMemoryLimit(o.MemoryBytes - 96<<20)
+	// The heap leaves room for captured pages, and for the program's code, its threads' stacks and FUSE's buffers.
+	captureBytes := (o.MemoryBytes - MinMemoryBytes) / 3
+	debug.SetMemoryLimit(o.MemoryBytes - captureBytes - 128<<20)
+	if o.Nice != 0 {
+		err := setNice(o.Nice)
+		if err != nil {
+			o.Log.Warn("cannot set the server's priority, so VMs will wake up later on a busy host", "error", err)
+		}
+	}
 	pusher, err := fusedev.NewPusher(from.Device)
 	if err != nil {
 		return err
@@ -93,7 +105,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	if err != nil {
 		return err
 	}
-	a := &agent{Options: o, ready: make(chan struct{})}
+	a := &agent{Options: o, captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
 	stopCalls, err := a.listen()
 	if err != nil {
 		return err
@@ -130,12 +142,14 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	var err error
 	a.life, err = life.Begin(ctx, life.Options{
 		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,
+		Problems: a.lastKinds,
 	})
 	if err != nil {
 		return err
 	}
 	// Work goes on after ctx has ended, for the requests that are being finished.
 	background := context.WithoutCancel(ctx)
+	go a.noteKinds(background)
 	go a.life.KeepAlive(background)
 	go a.life.FenceEarlier(background)
 

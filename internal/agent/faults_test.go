@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -243,4 +244,23 @@ time.sleep(600)`
 	w.refusing.Store(false)
 	memory.want(content["memory"])
 	disk.want(content["disk"])
+}
+
+func TestTheClusterHearsOfAnAgentsProblemUntilItIsOver(t *testing.T) {
+	w := newWorld(t, 1)
+	snapshot := w.push(files{"disk": noise(4 * mib)})
+	disk := filepath.Join(t.TempDir(), "disk")
+	setFull := w.smallDisk(disk)
+	setFull(true)
+	h := w.startHost("--cache", filepath.Join(disk, "cache"))
+	h.open("vm", snapshot)
+	isReported := func() bool {
+		shard, err := w.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})
+		w.check(err)
+		return slices.ContainsFunc(shard.Problems, func(p *api.Problem) bool { return p.Kind == "agent_cache_unwritable" })
+	}
+	w.eventually("shard 0 has the agent's problem", isReported)
+	setFull(false)
+	h.KillServer()
+	w.eventually("the problem is over", func() bool { return !isReported() })
 }

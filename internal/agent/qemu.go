@@ -137,7 +137,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if err != nil {
 		return nil, vmm.Stats{}, err
 	}
-	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{QMP: socket, Files: files, WorkDir: a.qemuWorkDir()})
+	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{QMP: socket, Files: files, WorkDir: a.qemuWorkDir(), Allowance: a.captures})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return nil, vmm.Stats{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	}

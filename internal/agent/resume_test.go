@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -199,5 +201,65 @@ func TestPushesUnderFaultsNeverChangeAByte(t *testing.T) {
 		guest.want(memory)
 		w.check(vm.evict())
 		vm.want("the memory after an eviction", memory)
+	}
+}
+
+func TestManyFaultsInARegionHaveAllOfItPushed(t *testing.T) {
+	w := newWorld(t, 1)
+	memory := noise(8 * mib)
+	clear(memory[3*mib+512<<10 : 3*mib+640<<10])
+	vm := w.startHost(noFill).resumeVM("vm", w.push(files{"memory": memory, "state": noise(100)}))
+	const start, end = 2 * mib, 4 * mib
+	w.eventually("the whole region is in the page cache", func() bool {
+		if vm.isCached(start, end-page) {
+			return true
+		}
+		w.check(vm.evict())
+		for i := 2; i < 22; i++ {
+			vm.touch(start + i*layer.ChunkSize)
+		}
+		time.Sleep(moment)
+		return vm.isCached(start, end-page)
+	})
+	if vm.isCached(start-page) || vm.isCached(end) {
+		t.Error("a page of another region was pushed")
+	}
+	vm.want("the memory", memory)
+}
+
+func TestADiskIsFilledOnlyWhereItIsRead(t *testing.T) {
+	w := newWorld(t, 1)
+	const area = 32 * mib
+	snapshot := w.push(files{"memory": noise(page), "disk": noise(area + 16*mib)})
+	read := func(h host) {
+		h.open("vm", snapshot)
+		disk, err := os.Open(h.Path("vm", "disk"))
+		w.check(err)
+		defer disk.Close()
+		for _, offset := range []int64{3 * mib, 21 * mib, area + 7*mib} {
+			_, err = disk.ReadAt(make([]byte, page), offset)
+			w.check(err)
+		}
+	}
+	off := w.startHost(noFill)
+	read(off)
+	h := w.startHost()
+	read(h)
+	w.eventually("the first area is in the cache", func() bool { return h.cachedBytes() >= area })
+	time.Sleep(moment)
+	if h.cachedBytes() > area+8*mib || off.cachedBytes() > area/2 {
+		t.Errorf("the cache has %d bytes, and %d with the fill off", h.cachedBytes(), off.cachedBytes())
+	}
+}
+
+func TestEveryThreadOfTheServerHasItsNiceValue(t *testing.T) {
+	h := newWorld(t, 1).startHost("--nice=7")
+	threads, err := procfs.AllThreads(int(h.Status().ServerPid))
+	h.w.check(err)
+	for _, thread := range threads {
+		stat, err := thread.Stat()
+		if err == nil && stat.Nice != 7 {
+			t.Errorf("thread %d has the nice value %d", thread.PID, stat.Nice)
+		}
 	}
 }

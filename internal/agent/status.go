@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -14,11 +16,15 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/version"
 )
 
 // lowDiskBytes is the free space below which writes to volumes are about to fail.
 const lowDiskBytes = 256 << 20
+
+// noteInterval is how often the agent looks for problems to tell the catalog of.
+const noteInterval = 2 * time.Second
 
 // GetAgentStatus answers at once, even while the server is starting.
 func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*api.GetAgentStatusResponse, error) {
@@ -97,6 +103,36 @@ func (a *agent) problems() []*api.Problem {
 		}
 	}
 	return problems
+}
+
+// noteKinds looks for problems on behalf of the heartbeats. Looking can hang with a
+// disk, and a heartbeat must not, or the host could be fenced for it.
+func (a *agent) noteKinds(ctx context.Context) {
+	for clock.Sleep(ctx, noteInterval) {
+		kinds := a.kindsToReport()
+		a.kinds.Store(&kinds)
+	}
+}
+
+func (a *agent) lastKinds() []string {
+	kinds := a.kinds.Load()
+	if kinds == nil {
+		return nil
+	}
+	return *kinds
+}
+
+// kindsToReport returns the kinds of problem that the catalog should hear of.
+func (a *agent) kindsToReport() []string {
+	var kinds []string
+	for _, p := range a.problems() {
+		// This one is over if the report arrives.
+		if p.Kind != "agent_catalog_unreachable" {
+			kinds = append(kinds, p.Kind)
+		}
+	}
+	slices.Sort(kinds)
+	return slices.Compact(kinds)
 }
 
 // lacks says what this kernel cannot do.

@@ -227,6 +227,9 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	status.Problems = append(status.Problems, l.Scrubber.Problems()...)
 	status.Problems = append(status.Problems, l.Accountant.Problems()...)
 	status.Problems = append(status.Problems, l.Retention.Problems()...)
+	if l.Watch != nil {
+		status.Problems = append(status.Problems, l.Watch.Problems()...)
+	}
 	if l.Schedule != nil {
 		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
 		status.BackupUnixMs = l.Schedule.Newest()

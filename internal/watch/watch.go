@@ -44,6 +44,9 @@ type Watch struct {
 	looked time.Duration // when the last look proved that this node leads
 	deaf   time.Duration // the last time that it may not have been hearing
 
+	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
+	problems map[uint32][]string
+
 	machines map[uint32]string // of the holders that were watched at the last look; replaced, never changed
 }
 
@@ -53,6 +56,7 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 	return &Watch{
 		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / beats,
 		began: now, heard: map[uint32]time.Duration{}, looked: now, deaf: now,
+		problems: map[uint32][]string{},
 	}
 }
 
@@ -67,24 +71,25 @@ func (w *Watch) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.
 	if row, watched := view.Watched(holder.Number); watched && holder.SignedBy([]byte(view.State().Secret)) {
 		// A node that may have been deposed must not swallow heartbeats, so it
 		// takes the long way, on which it finds out.
-		if leads := w.hear(holder.Number); leads && row.SuspectSince == 0 {
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
 			return reply, nil
 		}
 	}
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
 		err := tx.Heard(holder)
 		if err == nil {
-			w.hear(holder.Number)
+			w.hear(holder.Number, req.Problems)
 		}
 		return reply, err
 	})
 }
 
-func (w *Watch) hear(holder uint32) (leads bool) {
+func (w *Watch) hear(holder uint32, problems []string) (leads bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.clock.Monotonic()
 	w.heard[holder] = now
+	w.noteProblems(holder, problems)
 	return !w.stalled(now)
 }
 
@@ -200,5 +205,6 @@ func (w *Watch) review(all []catalog.Watched, machines map[uint32]string) (trust
 	}
 	w.heard, w.looked = heard, now
 	w.machines = machines
+	w.forgetOldProblems(now)
 	return trusted
 }

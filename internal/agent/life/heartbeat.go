@@ -39,7 +39,7 @@ func (l *Life) KeepAlive(ctx context.Context) {
 }
 
 func (l *Life) heartbeat(ctx context.Context, holder string) error {
-	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder})
+	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder, Problems: l.o.Problems()})
 	if err != nil {
 		return err
 	}

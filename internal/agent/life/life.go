@@ -36,7 +36,9 @@ type Options struct {
 	// Host is the name under which a new life is registered.
 	Host   string
 	Health *health.Registry
-	Log    *slog.Logger
+	// Problems returns the kinds of the agent's present problems, which each heartbeat carries. It must not wait.
+	Problems func() []string
+	Log      *slog.Logger
 }
 
 // An identity is what is recorded about one life.

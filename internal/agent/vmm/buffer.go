@@ -20,16 +20,19 @@ type buffer struct {
 	window  []byte // the file, mapped until the pages are in it
 	extents []layer.Extent
 	starts  []int64 // where each extent begins in the file
+	// resident is how much of the window may be in this process's page tables. It is taken from allowance.
+	resident  int64
+	allowance *Allowance
 }
 
 // newBuffer returns a buffer for up to capacity bytes. The first prepared bytes
 // get their pages now, so that the VM does not wait for that.
-func newBuffer(dir string, capacity, prepared int64) (*buffer, error) {
+func newBuffer(dir string, capacity, prepared int64, allowance *Allowance) (*buffer, error) {
 	file, err := os.CreateTemp(dir, "pages-")
 	if err != nil {
 		return nil, err
 	}
-	b := &buffer{file: file}
+	b := &buffer{file: file, allowance: allowance}
 	err = b.prepare(capacity, min(capacity, prepared))
 	if err != nil {
 		b.close()
@@ -59,8 +62,9 @@ func (b *buffer) prepare(capacity, prepared int64) error {
 	if err != nil {
 		return err
 	}
+	b.resident = b.allowance.take(prepared)
 	// Without this, as before Linux 5.14, the copy takes the page faults.
-	_ = unix.Madvise(b.window[:prepared], unix.MADV_POPULATE_WRITE)
+	_ = unix.Madvise(b.window[:b.resident], unix.MADV_POPULATE_WRITE)
 	return nil
 }
 
@@ -77,7 +81,12 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 	send := func() {
 		from := runs
 		to := b.window[batchStart:end]
-		copies.Go(func() error { return readProcess(m.pid, to, from) })
+		start := batchStart
+		stop := end
+		copies.Go(func() error {
+			defer b.dropUnlessResident(start, stop)
+			return readProcess(m.pid, to, from)
+		})
 		runs = nil
 		batchStart = end
 	}
@@ -99,6 +108,13 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 		send()
 	}
 	return copies.Wait()
+}
+
+// dropUnlessResident takes a range that has been filled out of the page tables. Its bytes stay in the file.
+func (b *buffer) dropUnlessResident(start, end int64) {
+	if end > b.resident {
+		_ = unix.Madvise(b.window[max(start, b.resident):end], unix.MADV_DONTNEED) // if it fails, unmap does it
+	}
 }
 
 // readProcess fills a slice from ranges of another process's memory.
@@ -129,6 +145,7 @@ func (b *buffer) unmap() {
 	if b.window != nil {
 		_ = unix.Munmap(b.window) // it fails only for a range that is not ours
 		b.window = nil
+		b.allowance.give(b.resident)
 	}
 }
 

@@ -20,6 +20,8 @@ type QEMUOptions struct {
 	QMP     string // the socket of a monitor that nobody else keeps open
 	Files   Files
 	WorkDir string // a local directory for captured pages, which must outlive the agent's process
+	// Allowance is shared by all of the agent's captures.
+	Allowance *Allowance
 }
 
 // Stats describe one capture.
@@ -120,7 +122,7 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	const growth = 4 << 20 // what a busy guest may add before it stops
-	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth)
+	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
 	return err
 }
 

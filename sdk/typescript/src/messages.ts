@@ -363,6 +363,8 @@ export interface GetTopologyResponse {
  * Only a suspect is ever given to the fence agent. */
 export interface HeartbeatRequest {
   holder: string;
+  /** the kinds of the present problems of the host's agent, such as "agent_disk_low" */
+  problems: string[];
 }
 
 export interface HeartbeatResponse {

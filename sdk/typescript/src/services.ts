@@ -378,6 +378,7 @@ const schema: Schema = {
   },
   HeartbeatRequest: {
     holder: { type: "string" },
+    problems: { type: "string", shape: "list" },
   },
   HeartbeatResponse: {
     intervalMs: { type: "number" },

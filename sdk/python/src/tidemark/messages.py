@@ -389,6 +389,8 @@ class HeartbeatRequest:
     """Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
     Only a suspect is ever given to the fence agent."""
     holder: str = ""
+    problems: list[str] = field(default_factory=list)
+    """the kinds of the present problems of the host's agent, such as "agent_disk_low" """
 
 
 @dataclass(frozen=True, kw_only=True)
