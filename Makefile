@@ -112,9 +112,9 @@ ceph: ## Run the store's conformance suite and the main job on Debian's Ceph, wi
 	@# Ceph 16 ignores the checksum of a PUT. HostCannotOverwrite shows that sealing makes up for it.
 	go test -tags ceph -count=1 -timeout 30m -v -run Ceph -skip '//PutChecksBytes' ./test
 
-.PHONY: retention-pace
-retention-pace: system-packages ## Measure how fast retention deletes a backlog, on both engines
-	go test -tags large -count=1 -timeout 30m -v -run RetentionPace ./test
+.PHONY: tenants-pace
+tenants-pace: system-packages ## Measure retention on both engines, and usage with 180 shards and 20,000 namespaces
+	go test -tags large -count=1 -timeout 30m -v -run 'RetentionPace|ManyTenants' ./test
 
 large-layer: ## Push, restore and squash 6 GiB in under 512 MiB of memory (needs 20 GiB in TMPDIR)
 	go test -tags large -count=1 -timeout 30m -v -run SixGiB ./test

@@ -70,7 +70,7 @@ decision as it is made, and 6,000 schedules with 89,000 deletions pass.
 
 ## The pace
 
-Three million snapshots a day are 35 a second. `make retention-pace` deletes a backlog of 40,000 snapshots of one namespace, on three
+Three million snapshots a day are 35 a second. `make tenants-pace` deletes a backlog of 40,000 snapshots of one namespace, on three
 nodes and four shards. These are single runs, on one machine with a load average of 60 to 100 on 32 cores. The snapshots share four layers,
 so the collector has no part in them.
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
@@ -62,4 +63,46 @@ func TestRetentionPace(t *testing.T) {
 			w.cli(0, "fsck")
 		})
 	}
+}
+
+// TestManyTenantsOnManyShards logs how long the calls that reach every shard or namespace take.
+func TestManyTenantsOnManyShards(t *testing.T) {
+	const shards, namespaces, each = 180, 20_000, 3
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: shards, Configure: func(_ int, c *config.Node) { c.CacheMiB = 512 }}))
+	timed := func(what string, do func()) {
+		began := time.Now()
+		do()
+		t.Logf("%s: %v", what, time.Since(began).Round(time.Millisecond))
+	}
+	heads := w.publishOnEveryShard()
+	timed("setting a default quota", func() { w.setQuota(client.NamespaceDefaults(), &api.Quota{Snapshots: new(int64(100_000))}) })
+	timed("publishing", func() {
+		var group errgroup.Group
+		group.SetLimit(128)
+		for i := range namespaces * each {
+			req := &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: heads[i%shards].Head, Namespace: fmt.Sprint("tenant-", i/each)}
+			group.Go(func() error { return failure(w.sdk.Raw().Publish(w.ctx, req)) })
+		}
+		w.check(group.Wait())
+	})
+	wantAll := func() {
+		listed := 0
+		for n, err := range w.sdk.Namespaces(w.ctx, "tenant-") {
+			w.check(err)
+			w.expect(n.Usage.Snapshots == each, n)
+			listed++
+		}
+		w.expect(listed == namespaces, listed)
+	}
+	timed("fresh usage", func() { w.usageOf("") })
+	timed("listing all", wantAll)
+	timed("the metrics", func() { w.expect(w.metrics()["tidemark_namespaces"] > namespaces, "too few namespaces") })
+
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.restart(node)
+	timed("fresh usage after a cold start", func() { w.usageOf("") })
+	wantAll()
+	timed("setting a rule", func() { w.check(w.sdk.SetRetention(w.ctx, "tenant-7", &api.RetentionRule{OlderThanMs: 1})) })
+	eventually(w, "the rule has run", func() bool { return w.usageOf("tenant-7").Snapshots == 0 })
 }
