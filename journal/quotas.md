@@ -82,7 +82,8 @@ With the built-in limits and no grants, one credential that floods for 15 s gets
 
 ## Not done
 
-- Shard 0 has a row for each account and shard, so 30,000 namespaces on 180 shards can make 5 million. That size ran only in part,
-  and only in memory: 90,000 rows. After a cold start all are read once, 256 in a decision.
+- Shard 0 has a row for each account and shard, so 30,000 namespaces on 180 shards can make 5 million. After a cold start all are read
+  once, 256 in a decision. Only 60,000 were tried, on one node with 180 shards and 20,000 namespaces (`make tenants-pace`, one run on a
+  busy machine). Setting a quota took 0.2 s, listing all 0.15 s, and reporting everything again after a cold start 3.1 s.
 - `fsck` finds a wrong count, and nothing repairs one.
 - A sealed layer that is deleted within the hour can be uploaded again under its old URL. That stray is deleted, and charged to nobody.

@@ -1,12 +1,16 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -153,6 +157,56 @@ func retentionWaitsForTheCollector(w *world) {
 	w.wantText(w.cli(0, "retention", "plan", w.namespace()), "would delete 1 now, and 1 have expired")
 	w.cli(0, "gc", "resume")
 	w.waitUntilListed(newest)
+}
+
+// retentionWhileLeadersDie has sandboxes checkpoint under a rule. Each must always be able
+// to go back to its checkpoint before last, and in the end only its last two may be left.
+func retentionWhileLeadersDie(w *world) {
+	const sandboxes = 8
+	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 2, PerLabel: "sandbox"}))
+	histories := make([][]saved, sandboxes)
+	var stop atomic.Bool
+	var checkpoints atomic.Int64
+	group, failed := errgroup.WithContext(w.ctx)
+	for i := range histories {
+		o := client.PublishOptions{Namespace: w.namespace(), Labels: map[string]string{"sandbox": fmt.Sprint(i)}}
+		group.Go(func() error {
+			for n := 0; !stop.Load() || n < 2; n++ {
+				s, err := w.trySave("", 1, o)
+				if err != nil {
+					return err
+				}
+				histories[i] = append(histories[i], s)
+				checkpoints.Add(1)
+				time.Sleep(20 * time.Millisecond)
+				hold, err := w.host.Pin(w.ctx, histories[i][max(n-1, 0)].Id)
+				if err != nil {
+					return fmt.Errorf("the checkpoint before last: %w", err)
+				}
+				if err := errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for shard := range 3 {
+		eventually(w, "retention keeps up", func() bool {
+			made := checkpoints.Load()
+			return made > int64(100*(shard+1)) && int64(len(w.listed())) < made-int64(50*(shard+1)) || failed.Err() != nil
+		})
+		leader := w.leadingNode(shard)
+		leader.Kill()
+		w.restart(leader)
+	}
+	stop.Store(true)
+	w.check(group.Wait())
+	var last []saved
+	for _, history := range histories {
+		last = append(last, history[len(history)-2:]...)
+	}
+	w.waitUntilListed(last...)
+	eventually(w, "only their bytes are charged for", func() bool { return w.usageOf(w.namespace()).StoredBytes == 2*sandboxes })
 }
 
 // TestOneWrongClockExpiresNothing moves the clock of each node in turn, and then of all.

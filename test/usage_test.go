@@ -48,6 +48,7 @@ func TestTenants(t *testing.T) {
 				{"RuleByAge", ruleByAge},
 				{"ExpiryAndSquash", expiryAndSquash},
 				{"RetentionWaitsForTheCollector", retentionWaitsForTheCollector},
+				{"RetentionWhileLeadersDie", retentionWhileLeadersDie},
 				{"OvershootWhileLeadersDie", overshootWhileLeadersDie},
 			} {
 				t.Run(s.name, func(t *testing.T) { s.run(enter(t, cluster)) })
