@@ -52,7 +52,11 @@ A parent that it has condemned does not, provided that it condemns nothing durin
 The model has the wait in steps, shapes in which the leader moves after every step, and the search. Twelve new variants each leave out one clause, and each fails.
 One surprised us: `condemnsWhileSearching` passed at first, because the model's main property excuses a link once its repeated pin has failed. It needed a property about the parent's bytes.
 
-The simulation's `TestWaits` and its planted bugs cover the same ground on the real code. On real processes, three nodes were killed and started, and then frozen in turn
+The simulation's `TestWaits` and its planted bugs cover the same ground on the real code. Seed 4542 of `TestForcedStarts` then found an older fault. A round
+read the value that an operator had taken over, and timed out. Its judgement ran after a later round had replaced that value and forgotten the takeover, and so declared it foreign.
+Now a read that a confirmed write has overtaken is repeated. The model cannot show this, because a leader has one round at a time there.
+
+On real processes, three nodes were killed and started, and then frozen in turn
 for one second in every two, while a host made links. The wait was 6 s. These are single runs, on a shared machine of 32 cores.
 
 | Shards | Load average | Before (e013007) | Now |

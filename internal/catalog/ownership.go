@@ -30,6 +30,8 @@ var (
 	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist")
 	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back")
 	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
+
+	errReadOvertaken = errors.New("the shard has written its ownership record since this read began, so it must read again")
 )
 
 // A Record is the value of an ownership record. No two writes have the same one.
@@ -201,6 +203,10 @@ func (tx *Tx) JudgeRecords(read Reading) (RecordWrite, error) {
 		}
 		own := tx.inHistory(record)
 		if !own && !o.accepts(bucket, value) {
+			// It may be the value that a takeover accepted, and that the shard has replaced since.
+			if read.WrittenBefore < o.Written && !o.Foreign {
+				return RecordWrite{}, errReadOvertaken
+			}
 			o.Foreign = true
 		}
 		stale = stale || own && record.Number < read.WrittenBefore && !o.accepts(bucket, value)

@@ -136,3 +136,22 @@ func TestOldDisksThatLackASealStopDeleting(t *testing.T) {
 		t.Errorf("%d layers are doomed", doomed)
 	}
 }
+
+// A round that has timed out may still be judged, after a later one has replaced the record.
+func TestALateJudgementOfTheValueThatWasTakenOverIsNoAlarm(t *testing.T) {
+	p := newPair(t)
+	force := p.remember(0)
+	p.start(0, p.rows[0], 0) // the record is now from an epoch that the forced start will lose
+	late := catalog.Reading{Values: []string{string(p.bucket.records[0].Data)}, Epoch: "late"}
+	force()
+	judge := func(tx *catalog.Tx) { _, _ = tx.JudgeRecords(late) }
+	p.do(0, judge)
+	if p.state(0).Ownership.Foreign {
+		t.Error("the shard has stopped because of a value that it had replaced")
+	}
+	late.WrittenBefore = p.state(0).Ownership.Written
+	p.do(0, judge)
+	if !p.state(0).Ownership.Foreign {
+		t.Error("the shard goes on although a fresh read has shown a foreign record")
+	}
+}
