@@ -41,6 +41,18 @@ fail calls that the others could answer, and a botched renewal would fail a runn
 All three SDKs now give up only if no node has ever answered this client, every node has been tried, and most
 failed in that way. "Most", and not "all", so that a dead node does not hide the mistake.
 
+## What use by hand found
+
+The scenario passed at its first complete run. A script that used the packages as a platform would then found three things.
+
+- **3,000 calls in one `Promise.all` failed.** Each opened a connection, the handshakes outlasted the 2 s that a
+  first try gets, and each retry opened another. The first call gave up after 30 s. With at most 64 tries in flight, and
+  the 2 s counted only once a try has its place, all 3,000 took 1.4 s. (One run each, with load averages of 30 to 70 on 32 cores.)
+  Node's own `maxSockets` was not used, because a try's time would then run while it waits.
+- **On Node.js 18.18 every call went to `/`.** That version took the path from the URL, and not from the options.
+- **A fork needs a recent checkpoint.** After 150 checkpoints, 11 of 15 earlier ones had been merged out of the volume's chain,
+  and so needed a grant of their own. The latest could be forked all 150 times. The method's documentation says so.
+
 ## Small traps that the interfaces close
 
 - The API takes 0 for "never". A time to live of zero, or one that rounds to zero, is refused or rounded up.

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -34,6 +35,31 @@ type proxies struct {
 	nodes []string // URLs
 	agent string   // a socket
 	fault atomic.Pointer[fault]
+
+	connections connectionCount // to the nodes' proxies
+}
+
+type connectionCount struct {
+	mu        sync.Mutex
+	now, peak int
+}
+
+func (c *connectionCount) observe(_ net.Conn, state http.ConnState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch state {
+	case http.StateNew:
+		c.now++
+		c.peak = max(c.peak, c.now)
+	case http.StateClosed:
+		c.now--
+	}
+}
+
+func (c *connectionCount) most() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.peak
 }
 
 func (p *proxies) inject(f fault) { p.fault.Store(&f) }
@@ -65,7 +91,7 @@ func (p *proxies) beforeNode(t testing.TB, cluster *local.Cluster, node *local.P
 	check(t, err)
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM(credential)
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority}}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority}, MaxIdleConnsPerHost: 64}
 	mux := http.NewServeMux()
 	mux.Handle("POST /", p.forward(t, node, node.URL, transport))
 	// The Go SDK would otherwise learn the nodes' own addresses.
@@ -77,6 +103,7 @@ func (p *proxies) beforeNode(t testing.TB, cluster *local.Cluster, node *local.P
 	server := httptest.NewUnstartedServer(mux)
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.Config.ConnState = p.connections.observe
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server.URL

@@ -3,12 +3,15 @@ package sdk
 import (
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 	"github.com/tidemark/tidemark/internal/certs"
@@ -57,6 +60,7 @@ func TestSDKs(t *testing.T) {
 			t.Run("ScenarioFailsUnderANewToken", func(t *testing.T) { f.retryUnderNewToken(t, l) })
 			t.Run("Readme", func(t *testing.T) { f.runReadme(t, l) })
 			t.Run("OpenOutcome", func(t *testing.T) { f.giveUpAndRepeat(t, l) })
+			t.Run("Burst", func(t *testing.T) { f.makeManyNamesAtOnce(t, l) })
 			t.Run("SilentNode", func(t *testing.T) { f.passSilentNode(t, l) })
 			t.Run("TLSMistakes", func(t *testing.T) { f.makeTLSMistakes(t, l, open.Nodes()[0].URL) })
 			t.Run("GrantVectors", func(t *testing.T) { signVectors(t, l) })
@@ -119,6 +123,29 @@ func (f *fleet) giveUpAndRepeat(t *testing.T, l language) {
 	patient.must(t, request)
 	request.Token = ""
 	patient.mustFail(t, "name_moved", request)
+}
+
+// There are more names than fit in a page, and far more calls than a client should open connections.
+func (f *fleet) makeManyNamesAtOnce(t *testing.T, l language) {
+	const names = 1100
+	const mostConnections = 2 * 3 * 64 // an SDK keeps 64 for each node, and a proxy learns late of one that is closed
+	s := f.newScenario(t, l, l.name+"-busy")
+	snapshot, err := s.checkpointThroughLostReply(s.create("template"))
+	check(t, err)
+	var group errgroup.Group
+	for i := range names {
+		group.Go(func() error {
+			_, err := s.tenant.try(command{Op: "set_name", Name: s.name(fmt.Sprint("app", i)), Snapshot: snapshot, Expected: new("")})
+			return err
+		})
+	}
+	check(t, group.Wait())
+	if listed := s.do(command{Op: "list_names", Name: s.namespace + "/"}).Items; len(listed) != names {
+		t.Errorf("%d names are listed, want %d", len(listed), names)
+	}
+	if most := s.proxies.connections.most(); most > mostConnections {
+		t.Errorf("the SDK had %d connections at once", most)
+	}
 }
 
 // The listener's connections are never accepted, like those of a frozen node.

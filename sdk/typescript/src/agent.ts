@@ -31,7 +31,7 @@ export class Agent {
 
   constructor({ socket = process.env.TIDEMARK_AGENT, timeoutMs = 600_000 }: AgentOptions = {}) {
     if (!socket) throw new ConfigurationError("give the agent's socket, or set TIDEMARK_AGENT");
-    this.#transport = new Transport([new AgentEndpoint(socket)], { timeoutMs, tryTimeoutMs: Infinity, maxAbsenceMs });
+    this.#transport = new Transport([new AgentEndpoint(socket)], { timeoutMs, tryTimeoutMs: Infinity, maxAbsenceMs, maxInFlight: Infinity });
     this.service = new AgentService(this.#transport);
   }
 
@@ -89,7 +89,11 @@ export class Volume {
     return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
   }
 
-  /** Opens one of this volume's checkpoints as a new volume on this host. It needs no grant of its own. */
+  /**
+   * Opens this volume's latest checkpoint as a new volume on this host, under this volume's grant.
+   * An older checkpoint may have been merged out of the volume's chain. It is then
+   * refused with "not_granted", and takes Agent.openVolume and a grant of its own.
+   */
   async fork(name: string, snapshot: string, options?: CallOptions): Promise<Volume> {
     const reply = await this.#service.openVolume({ name, snapshot, forkOf: this.name, memory: this.info.memory }, options);
     return new Volume(this.#service, present(reply.volume));

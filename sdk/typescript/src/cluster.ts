@@ -68,7 +68,7 @@ export class Cluster {
     const own = readPem(credential);
     const certificates = { ca: readPem(authority) ?? own, cert: own, key: own }; // a credential has its authority's certificate too
     const endpoints = urls.map((url) => new NodeEndpoint(url, certificates, this.#apiKey));
-    this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity });
+    this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64 });
     this.repository = new RepositoryService(this.#transport);
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);

@@ -26,7 +26,7 @@ export interface Certificates {
 }
 
 // Node closes an idle connection after this timeout, which is shorter than a node's.
-const pooling = { keepAlive: true, maxFreeSockets: 32, timeout: 60_000 };
+const pooling = { keepAlive: true, maxFreeSockets: 64, timeout: 60_000 };
 const json = { "Content-Type": "application/json" };
 
 function exchange(request: http.ClientRequest, body: string): Promise<Reply> {

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { encode } from "./codec.js";
 import type { Endpoint, Reply } from "./endpoint.js";
 import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+import { Semaphore } from "./semaphore.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's own setting. */
@@ -24,15 +25,19 @@ export interface Limits {
   tryTimeoutMs: number;
   /** A call ends early if no connection can be made for this long. */
   maxAbsenceMs: number;
+  /** Each try takes a connection. Thousands of TLS handshakes at once would all time out, so further tries wait. */
+  maxInFlight: number;
 }
 
 const firstPauseMs = 10;
 const longestPauseMs = 1000;
-const longestTimerMs = 2 ** 31 - 1;
 // These calls read a whole namespace, so a long silence does not show that their node is stuck.
 const longCalls = /\/PlanRetention$/;
 // Connect gives these codes to errors that leave the outcome open.
 const openCodes = ["unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown"];
+
+// A timer that is given more than 31 bits fires at once.
+const timerMs = (wanted: number) => Math.max(Math.min(wanted, 2 ** 31 - 1), 1);
 
 class TryTimeout extends Error {}
 
@@ -40,12 +45,14 @@ class TryTimeout extends Error {}
 export class Transport {
   readonly #endpoints: readonly Endpoint[];
   readonly #limits: Limits;
+  readonly #inFlight: Semaphore;
   #preferred: number;
   #hasAnswered = false;
 
   constructor(endpoints: readonly Endpoint[], limits: Limits) {
     this.#endpoints = endpoints;
     this.#limits = limits;
+    this.#inFlight = new Semaphore(limits.maxInFlight);
     this.#preferred = Math.floor(Math.random() * endpoints.length);
   }
 
@@ -73,6 +80,10 @@ export class Transport {
     for (;;) {
       signal?.throwIfAborted();
       const endpoint = this.#endpoints[at] as Endpoint;
+      if (!(await this.#inFlight.acquire(timerMs(deadline - performance.now()), signal))) {
+        signal?.throwIfAborted();
+        throw new TidemarkError("unavailable", "unavailable: gave up while this client's other calls took all its connections");
+      }
       let failure: NodeJS.ErrnoException;
       try {
         const reply = await this.#try(endpoint, procedure, body, Math.min(tryTimeoutMs, deadline - performance.now()), signal);
@@ -82,6 +93,8 @@ export class Transport {
         signal?.throwIfAborted();
         if (isFinal(error)) throw error;
         failure = error as Error;
+      } finally {
+        this.#inFlight.release();
       }
       failures.set(endpoint, failure);
       this.#throwIfMisconfigured([...failures.values()]);
@@ -104,9 +117,10 @@ export class Transport {
   }
 
   async #try(endpoint: Endpoint, procedure: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<string> {
+    signal?.throwIfAborted();
     const controller = new AbortController();
     const abort = () => controller.abort();
-    const timer = setTimeout(abort, Math.max(Math.min(timeoutMs, longestTimerMs), 1));
+    const timer = setTimeout(abort, timerMs(timeoutMs));
     signal?.addEventListener("abort", abort);
     let reply: Reply;
     try {

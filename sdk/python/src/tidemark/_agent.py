@@ -116,7 +116,11 @@ class Volume:
         return present(self._service.checkpoint_volume(request).snapshot)
 
     def fork(self, name: str, snapshot_id: str) -> Volume:
-        """Opens one of this volume's checkpoints as a new volume on this host. It needs no grant of its own."""
+        """Opens this volume's latest checkpoint as a new volume on this host, under this volume's grant.
+
+        An older checkpoint may have been merged out of the volume's chain. It is then
+        refused with NotGrantedError, and takes `Agent.open_volume` and a grant of its own.
+        """
         request = messages.OpenVolumeRequest(name=name, snapshot=snapshot_id, fork_of=self.name, memory=self.info.memory)
         return Volume(self._service, present(self._service.open_volume(request).volume))
 

@@ -19,6 +19,7 @@ from .errors import NotFoundError, SnapshotDeletedError
 
 _PAGE_SIZE = 1000
 _TRY_TIMEOUT = 2.0
+_MAX_IN_FLIGHT = 64
 
 
 class Cluster:
@@ -57,7 +58,8 @@ class Cluster:
             _grants.split_key(api_key)
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
-        self._transport = Transport([NodeEndpoint(url, tls, api_key) for url in urls], timeout, try_timeout=_TRY_TIMEOUT)
+        endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
+        self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT)
         self.repository = services.RepositoryService(self._transport)
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)

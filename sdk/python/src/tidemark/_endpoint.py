@@ -11,7 +11,7 @@ from ._failure import ConfigurationError
 from .errors import PermissionDeniedError
 
 _CONNECT_TIMEOUT = 3.0
-_MAX_IDLE_CONNECTIONS = 32
+_MAX_IDLE_CONNECTIONS = 64
 
 
 class Unreachable(OSError):
@@ -19,14 +19,13 @@ class Unreachable(OSError):
 
 
 class Endpoint:
-    """It is safe to use from many threads, and on both sides of a fork."""
+    """It is safe to use from many threads."""
 
     def __init__(self, name: str) -> None:
         self.name = name
         self._headers = {"Content-Type": "application/json"}
         self._lock = threading.Lock()
         self._idle: list[http.client.HTTPConnection] = []
-        self._pid = os.getpid()
 
     def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes]:
         """Returns the reply's status and body."""
@@ -52,11 +51,12 @@ class Endpoint:
             while self._idle:
                 self._idle.pop().close()
 
+    def reset_after_fork(self) -> None:
+        """The connections are the parent's, and one of its threads may have held the lock."""
+        self._lock = threading.Lock()
+        self.close()
+
     def _take_idle(self) -> http.client.HTTPConnection | None:
-        if self._pid != os.getpid():  # the connections are the parent's
-            self._lock = threading.Lock()
-            self.close()
-            self._pid = os.getpid()
         with self._lock:
             return self._idle.pop() if self._idle else None
 

@@ -3,8 +3,12 @@
 import http.client
 import json
 import math
+import os
 import random
+import sys
+import threading
 import time
+import weakref
 from collections.abc import Sequence
 
 from . import _codec
@@ -26,10 +30,17 @@ class Transport:
 
     The first try of a call may take `try_timeout`, which doubles whenever it runs
     out. A call ends early if no connection can be made for `max_absence`.
+    Each try takes a connection. Thousands of TLS handshakes at once would all time
+    out, so tries beyond `max_in_flight` wait.
     """
 
     def __init__(
-        self, endpoints: Sequence[Endpoint], timeout: float, try_timeout: float = math.inf, max_absence: float = math.inf
+        self,
+        endpoints: Sequence[Endpoint],
+        timeout: float,
+        try_timeout: float = math.inf,
+        max_absence: float = math.inf,
+        max_in_flight: int = sys.maxsize,
     ) -> None:
         self._endpoints = endpoints
         self._timeout = timeout
@@ -37,6 +48,9 @@ class Transport:
         self._max_absence = max_absence
         self._preferred = random.randrange(len(endpoints))
         self._has_answered = False
+        self._max_in_flight = max_in_flight
+        self._in_flight = threading.Semaphore(max_in_flight)
+        _transports.add(self)
 
     def call(self, procedure: str, request: object, reply: type[Message], timeout: float | None) -> Message:
         try:
@@ -50,6 +64,11 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    def reset_after_fork(self) -> None:
+        self._in_flight = threading.Semaphore(self._max_in_flight)
+        for endpoint in self._endpoints:
+            endpoint.reset_after_fork()
+
     def _deliver(self, procedure: str, request: object, timeout: float) -> bytes:
         body = _codec.encode(request)
         last_reached = time.monotonic()
@@ -60,14 +79,16 @@ class Transport:
         failures: dict[Endpoint, Exception] = {}
         while True:
             endpoint = self._endpoints[at]
-            # A socket takes neither zero nor infinity as its timeout.
-            allowed = max(min(try_timeout, deadline - time.monotonic(), 86400), 0.001)
+            if not self._in_flight.acquire(timeout=_time_until(deadline)):
+                raise UnavailableError("unavailable: gave up while this client's other calls took all its connections")
             try:
-                reply = self._try(endpoint, procedure, body, allowed)
+                reply = self._try(endpoint, procedure, body, min(try_timeout, _time_until(deadline)))
                 self._preferred = at
                 return reply
             except (UnavailableError, OverloadedError, ConfigurationError, OSError, http.client.HTTPException) as error:
                 failure = error
+            finally:
+                self._in_flight.release()
             failures[endpoint] = failure
             self._raise_if_misconfigured(failures)
             if isinstance(failure, TimeoutError):
@@ -78,7 +99,7 @@ class Transport:
             self._preferred = at
             # Another node may do better at once, unless the cluster itself has asked for a pause.
             if len(failures) == len(self._endpoints) or isinstance(failure, (UnavailableError, OverloadedError)):
-                time.sleep(max(min(random.uniform(pause / 2, pause), deadline - time.monotonic()), 0))
+                time.sleep(min(random.uniform(pause / 2, pause), _time_until(deadline)))
                 pause = min(pause * 1.5, _LONGEST_PAUSE)
             if time.monotonic() >= min(deadline, last_reached + self._max_absence):
                 reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
@@ -97,6 +118,23 @@ class Transport:
         all_tried = len(failures) == len(self._endpoints)
         if all_tried and not self._has_answered and 2 * len(mistakes) > len(failures):
             raise mistakes[0]
+
+
+_transports: weakref.WeakSet[Transport] = weakref.WeakSet()
+
+
+def _reset_after_fork() -> None:
+    for transport in _transports:
+        transport.reset_after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_reset_after_fork)
+
+
+def _time_until(deadline: float) -> float:
+    """A socket takes neither zero nor infinity as its timeout."""
+    return max(min(deadline - time.monotonic(), 86400), 0.001)
 
 
 def _refusal(status: int, body: bytes) -> TidemarkError:
