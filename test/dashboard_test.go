@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -181,6 +182,8 @@ func TestDashboard(t *testing.T) {
 		w.Helper()
 		d.waitFor("Snapshots", snapshots)
 		d.waitFor("Stored", snapshots*64*1024)
+		d.waitFor("Snapshots by tenant", snapshots)
+		d.waitFor("Stored bytes by tenant", snapshots*64*1024)
 		d.waitFor("Shards led", 3)
 		d.waitFor("Shards without a leader", 0)
 	}
@@ -188,6 +191,9 @@ func TestDashboard(t *testing.T) {
 	for _, title := range []string{"Nodes down", "Problems", "Shards not deleting", "Silent hosts", "Replicas that are not ready"} {
 		d.waitFor(title, 0)
 	}
+	_, err := w.sdk.SetQuota(w.ctx, client.NamespaceScope(w.namespace()), &api.Quota{Snapshots: new(int64(snapshots))})
+	w.check(err)
+	d.waitFor("Tenants at a quota", 1)
 	ask(w, w.sdk.Raw().PauseCollector, &api.PauseCollectorRequest{Shard: 1, Reason: "a test"})
 	d.waitFor("Shards not deleting", 1)
 
