@@ -2336,6 +2336,7 @@ type SealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
 	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2381,13 @@ func (x *SealRequest) GetLayer() string {
 func (x *SealRequest) GetCitedHolds() []string {
 	if x != nil {
 		return x.CitedHolds
+	}
+	return nil
+}
+
+func (x *SealRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -3815,11 +3823,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
-	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"D\n" +
+	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"q\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
-	"citedHolds\"\x0e\n" +
+	"citedHolds\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x0e\n" +
 	"\fSealResponse\"H\n" +
 	"\x0fGetLayerRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
@@ -4048,60 +4057,61 @@ var file_repository_proto_depIdxs = []int32{
 	9,  // 23: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
 	5,  // 24: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
 	2,  // 25: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	2,  // 26: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	56, // 27: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	9,  // 28: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 29: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	9,  // 30: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 31: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 32: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	57, // 33: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 34: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	43, // 35: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	58, // 36: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	10, // 37: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	12, // 38: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	14, // 39: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	16, // 40: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	18, // 41: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	22, // 42: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	25, // 43: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	27, // 44: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	29, // 45: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	31, // 46: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	33, // 47: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	35, // 48: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	37, // 49: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	39, // 50: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	41, // 51: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	44, // 52: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	46, // 53: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	48, // 54: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	50, // 55: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	11, // 56: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	13, // 57: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	15, // 58: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	17, // 59: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	19, // 60: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	23, // 61: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	26, // 62: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	28, // 63: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	30, // 64: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	32, // 65: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	34, // 66: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	36, // 67: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	38, // 68: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	40, // 69: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	42, // 70: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	45, // 71: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	47, // 72: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	49, // 73: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	51, // 74: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	56, // [56:75] is the sub-list for method output_type
-	37, // [37:56] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	9,  // 26: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 27: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	56, // 28: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	9,  // 29: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 30: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	9,  // 31: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 32: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 33: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	57, // 34: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 35: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	43, // 36: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	58, // 37: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	10, // 38: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	12, // 39: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	14, // 40: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	16, // 41: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	18, // 42: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	22, // 43: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	25, // 44: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	27, // 45: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	29, // 46: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	31, // 47: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	33, // 48: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	35, // 49: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	37, // 50: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	39, // 51: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	41, // 52: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	44, // 53: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	46, // 54: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	48, // 55: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	50, // 56: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	11, // 57: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	13, // 58: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	15, // 59: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	17, // 60: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	19, // 61: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	23, // 62: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	26, // 63: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	28, // 64: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	30, // 65: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	32, // 66: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	34, // 67: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	36, // 68: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	38, // 69: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	40, // 70: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	42, // 71: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	45, // 72: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	47, // 73: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	49, // 74: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	51, // 75: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	57, // [57:76] is the sub-list for method output_type
+	38, // [38:57] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }

@@ -138,6 +138,7 @@ func TestGrants(t *testing.T) {
 		"a grant is for one use":            grantIsForOneUse,
 		"a host publishes only as granted":  hostPublishesOnlyAsGranted,
 		"lapsing stops only writing":        lapsingStopsOnlyWriting,
+		"failed seals are paid for":         failedSealsArePaidFor,
 		"retries":                           retriesNeedNoGrant,
 		"forwarded requests":                forwardedRequestsAreChecked,
 		"a user stays within a key's scope": userStaysInScope,
@@ -333,6 +334,23 @@ func lapsingStopsOnlyWriting(w *world) {
 		w.check(err)
 		w.check(failure(w.checkpoint(m.Citing(extension.ID(), hold.ID()), hold.Head(), client.PublishOptions{})))
 	}
+}
+
+// Each of these seals sends 60 requests to the store, and would cost its caller nothing.
+func failedSealsArePaidFor(w *world) {
+	ada := w.newTenant()
+	m := w.newMachine()
+	draft, err := m.WithGrant(w.grant(ada, m, "")).AddLayers(w.ctx, "", randomLayers(60)...)
+	w.check(err)
+	began := time.Now()
+	for range 5 {
+		_, err := m.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: draft.Head(), CitedHolds: []string{draft.ID()}})
+		w.wantError(err, api.LayerNotSealed)
+	}
+	if took := time.Since(began); took < time.Second {
+		w.Errorf("five failed seals were allowed within %v", took)
+	}
+	w.check(draft.Seal(w.ctx))
 }
 
 func retriesNeedNoGrant(w *world) {

@@ -22,9 +22,8 @@ var (
 	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
-// penaltyTurn is how long a call keeps its places after a refusal that was costly to give. A seal
-// asks the store about up to 60 objects. And the calls of many hosts whose tenant has too many
-// waiting would fill a small node with their refusals.
+// penaltyTurn is how long a host's call keeps its places after it was told to back off. The calls of
+// many hosts whose tenant has too many waiting would otherwise fill a small node with their refusals.
 const penaltyTurn = time.Second
 
 // The costs of a call, in places.
@@ -128,9 +127,7 @@ func (v visit) end(err error) {
 		if v.who != nil && v.who.Role == certs.Host {
 			v.turn.EndAfter(penaltyTurn)
 		}
-	case api.LayerNotSealed:
-		v.turn.EndAfter(penaltyTurn)
-	case api.InvalidArgument, api.QuotaExceeded:
+	case api.InvalidArgument, api.QuotaExceeded, api.LayerNotSealed:
 	default:
 		v.turn.End()
 	}

@@ -93,7 +93,7 @@ func (g *Guard) sealsHeldLayer(ctx context.Context, who *certs.Identity, req *ap
 	if err := g.citesOwnHolds(ctx, who, req); err != nil {
 		return err
 	}
-	return g.Grants.Seal(ctx, g.catalog, callerOf(who), req)
+	return g.Grants.Seal(ctx, g.catalog, req)
 }
 
 func (g *Guard) getsHeldLayer(ctx context.Context, who *certs.Identity, req *api.GetLayerRequest) error {

@@ -135,6 +135,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.AddLayersRequest:
 		req.Caller = callerOf(who)
+	case *api.SealRequest:
+		req.Caller = callerOf(who)
 	case *api.PublishRequest:
 		req.Caller = callerOf(who)
 	case *api.DeleteSnapshotRequest:

@@ -156,8 +156,8 @@ func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.
 }
 
 // Seal decides whether the caller may seal a layer.
-func (c *Checker) Seal(ctx context.Context, catalog Catalog, caller *api.Caller, req *api.SealRequest) error {
-	a, err := c.authority(ctx, catalog, caller, req.CitedHolds, req.Layer)
+func (c *Checker) Seal(ctx context.Context, catalog Catalog, req *api.SealRequest) error {
+	a, err := c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Layer)
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	}
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
-		local.Namespaces = shard.NewNamespaceQueue(n.governor)
+		local.Admission = shard.NewAdmission(n.governor)
 	}
 	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}

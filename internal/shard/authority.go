@@ -1,19 +1,16 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/fair"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -59,34 +56,6 @@ func (s *Shard) forwardedPermit(forward *api.AddForwardedRequest) (grants.Permit
 		return permit, api.Errorf(api.Reason(forward.Refusal), "%s", forward.RefusalMessage)
 	}
 	return permit, s.Grants.CheckWriting(permit.Terms)
-}
-
-// NewNamespaceQueue returns the queue for Shard.Namespaces. One namespace has enough places for 25,000
-// requests a second if a commit takes 10 ms. Those that wait must fit well within the server's limit for a shard.
-func NewNamespaceQueue(governor *fair.Governor) *fair.Queue {
-	return fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor)
-}
-
-// pinCost is in places of that queue, where a new layer costs one.
-func pinCost(req *api.PinRequest) int {
-	if req.Presign && !req.PackUrls {
-		return 4
-	}
-	return 1
-}
-
-// tenantOf says whose share a request counts against. That is never a namespace that it
-// merely reads or claims, or one tenant could use up another's. It is empty if no tenant is known.
-func tenantOf(caller *api.Caller, permit grants.Permit, denied error) string {
-	switch {
-	case denied != nil:
-		return caller.GetCredential()
-	case permit.Terms != nil:
-		return cmp.Or(permit.Terms.Namespace, permit.Terms.Key)
-	case caller.GetRole() == "user":
-		return cmp.Or(permit.Namespace, caller.Credential)
-	}
-	return ""
 }
 
 // lookUps is the catalog as package grants sees it. This shard's own rows are read with no

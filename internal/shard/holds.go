@@ -28,11 +28,11 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	s.Arbiter.Committed().PreparePin(pin)
 	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
 	applyPermit(&pin.Request, permit, denied)
-	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), pinCost(req))
+	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
 	if err != nil {
 		return nil, err
 	}
-	defer turn.End()
+	defer turn.end()
 	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
 }
 

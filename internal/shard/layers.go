@@ -31,11 +31,11 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
 	applyPermit(&add.Request, permit, denied)
 	s.setPayer(ctx, &add, permit)
-	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), len(add.Specs))
+	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, len(add.Specs))
 	if err != nil {
 		return nil, err
 	}
-	defer turn.End()
+	defer turn.end()
 	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		}
 		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
 		forwardPermit(forward, permit, denied)
-		turn.End() // it takes another there
+		turn.end() // it takes another there
 		return s.Peers.AddForwarded(ctx, forward)
 	}
 	return s.addedReply(ctx, req, added)
@@ -95,7 +95,7 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 	if f.err != nil {
 		return nil, f.err
 	}
-	return sealing(ctx, s, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
+	return sealing(ctx, s, req.Caller, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
 		return &api.SealResponse{}, tx.Seal(id, verdicts)
 	})
 }
@@ -103,11 +103,14 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 // sealing asks the store about the open part of a chain, and then decides.
 // It decides even if the store has failed, because a retry must get its first
 // answer whatever has happened to the layer or the store since (I8).
-func sealing[T any](ctx context.Context, s *Shard, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
+func sealing[T any](ctx context.Context, s *Shard, caller *api.Caller, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
 	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	verdicts, storeErr := s.Store.Verify(storeCtx, s.Arbiter.Committed().Unsealed(head))
+	verdicts, storeErr := s.verifyInTurn(storeCtx, caller, s.Arbiter.Committed().Unsealed(head))
 	result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	if errors.Is(err, catalog.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
+		return result, storeErr
+	}
 	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
 		err = fmt.Errorf("%w: %v", err, storeErr)
 	}

@@ -20,11 +20,11 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	permit, denied := s.forwardedPermit(req)
 	applyPermit(&add.Request, permit, denied)
 	s.setPayer(ctx, &add, permit)
-	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Request.Caller, permit, denied), len(add.Specs))
+	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied, len(add.Specs))
 	if err != nil {
 		return nil, err
 	}
-	defer turn.End()
+	defer turn.end()
 	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})

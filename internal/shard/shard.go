@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/fair"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/keyring"
@@ -38,9 +37,9 @@ type Shard struct {
 	Proofs  *proof.Signer // without it, URLs come with no proof
 	Keys    *keyring.Ring // without it, no layer can be encrypted
 	Peers   api.PeerServiceClient
-	// Grants and Namespaces are nil on a node with no credential. Then all is allowed, and nothing waits its turn.
-	Grants     *grants.Checker
-	Namespaces *fair.Queue
+	// Grants is nil on a node with no credential, and then all is allowed.
+	Grants    *grants.Checker
+	Admission Admission
 	// These are the engine's count of the times that the shard has gone back, and
 	// its name for the last cold start.
 	Era, ColdStart uint64

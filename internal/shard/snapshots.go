@@ -45,18 +45,18 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		tx.Actor = publisher
 		return tx.Publish(publish, verdicts)
 	}
-	turn, err := s.Namespaces.Enter(ctx, tenantOf(req.Caller, permit, denied), 1)
+	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, 1)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.End()
+	defer turn.end()
 	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
 		return publishReply(decide(ctx, s, func(tx *catalog.Tx) (catalog.Snapshot, error) { return decision(tx, nil) }))
 	}
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
-	return publishReply(sealing(ctx, s, publish.Head, decision))
+	return publishReply(sealing(ctx, s, req.Caller, publish.Head, decision))
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of

@@ -32,6 +32,7 @@ var (
 	nodeCores = flag.String("node-cores", "2", "GOMAXPROCS for each node")
 	duration  = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
 	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,tenant,none", "the floods to run")
+	ownHost   = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
 	child     = flag.String("child", "", "run this flood, on the stage that is on standard input")
 )
 
@@ -86,6 +87,9 @@ func measureAll(ctx context.Context) (err error) {
 	host, err := quiet.newHost(ctx)
 	if err != nil {
 		return err
+	}
+	if *ownHost {
+		busy = quiet
 	}
 	fmt.Printf("%-10s %9s %9s %7s  %s\n", "flood", "p50 ms", "p99 ms", "failed", "the flood's answers each second")
 	for name := range strings.SplitSeq(*names, ",") {

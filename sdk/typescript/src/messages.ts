@@ -816,6 +816,8 @@ export interface SealRequest {
   layer: string;
   /** as in PinRequest */
   citedHolds: string[];
+  /** set by nodes */
+  caller?: Caller;
 }
 
 export interface SealResponse {

@@ -645,6 +645,7 @@ const schema: Schema = {
   SealRequest: {
     layer: { type: "string" },
     citedHolds: { type: "string", shape: "list" },
+    caller: { type: "Caller", shape: "optional" },
   },
   SealResponse: {
   },

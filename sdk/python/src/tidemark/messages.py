@@ -896,6 +896,8 @@ class SealRequest:
     layer: str = ""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
+    caller: Caller | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)

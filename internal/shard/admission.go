@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/fair"
+	"github.com/tidemark/tidemark/internal/grants"
+)
+
+// Admission shares a shard among its callers and among tenants. In the zero value nothing waits.
+// journal/fair-admission.md has the reasons for the numbers.
+type Admission struct {
+	callers, tenants *fair.Queue
+	// verifying bounds the requests that one caller's seals and publishes send to the store.
+	verifying *fair.Queue
+}
+
+// NewAdmission returns the queues for one shard. The governor is the node's.
+func NewAdmission(governor *fair.Governor) Admission {
+	return Admission{
+		// So one host has only a few calls ahead of its tenant's other hosts.
+		callers: fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
+		// That is enough for 25,000 requests a second if a commit takes 10 ms. The calls
+		// that wait must fit well within the server's limit for a shard.
+		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
+		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
+	}
+}
+
+// turns are those of one request.
+type turns struct{ caller, tenant *fair.Turn }
+
+func (t turns) end() {
+	t.tenant.End()
+	t.caller.End()
+}
+
+// admit waits for the turn of a request that has been authorised, or denied. A new layer costs one place.
+func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (t turns, err error) {
+	t.caller, err = a.callers.Enter(ctx, limitedName(caller), cost)
+	if err != nil || denied != nil {
+		return t, err
+	}
+	t.tenant, err = a.tenants.Enter(ctx, tenantOf(caller, permit), cost)
+	if err != nil {
+		t.end()
+	}
+	return t, err
+}
+
+func pinCost(req *api.PinRequest) int {
+	if req.Presign && !req.PackUrls {
+		return 4
+	}
+	return 1
+}
+
+// limitedName returns the name of a host's or a user's share. Others have none.
+func limitedName(caller *api.Caller) string {
+	switch certs.Role(caller.GetRole()) {
+	case certs.Host:
+		return caller.Name
+	case certs.User:
+		return caller.Credential
+	}
+	return ""
+}
+
+// tenantOf says whose share a request counts against. That is never a namespace that it
+// merely reads, or one tenant could use up another's. It is empty if no tenant is known.
+func tenantOf(caller *api.Caller, permit grants.Permit) string {
+	switch {
+	case permit.Terms != nil:
+		return cmp.Or(permit.Terms.Namespace, permit.Terms.Key)
+	case certs.Role(caller.GetRole()) == certs.User:
+		return cmp.Or(permit.Namespace, caller.Credential)
+	}
+	return ""
+}
+
+// verifyInTurn asks the store about some layers. A caller who has it look for layers that are not
+// there keeps its places for a while. That costs the caller nothing, so it could otherwise fill the store.
+func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []catalog.Layer) (catalog.Verdicts, error) {
+	const (
+		mostPlaces     = 32 // so that one large layer does not stop its host's other checkpoints
+		wrongPerSecond = 32
+	)
+	objects := 0
+	for _, l := range layers {
+		objects += l.Spec.Objects()
+	}
+	if objects == 0 {
+		return s.Store.Verify(ctx, layers)
+	}
+	turn, err := s.Admission.verifying.Enter(ctx, limitedName(caller), min(objects, mostPlaces))
+	if err != nil {
+		return nil, err
+	}
+	verdicts, err := s.Store.Verify(ctx, layers)
+	for _, intact := range verdicts {
+		if !intact {
+			turn.EndAfter(time.Second * time.Duration(max(objects/wrongPerSecond, 1)))
+			return verdicts, err
+		}
+	}
+	turn.End()
+	return verdicts, err
+}
