@@ -60,13 +60,14 @@ time server, jump together, and would then delete everything. The horizon alone 
 ## How it was tested
 
 The simulation in `internal/retention` runs real shards. Users and faults act between any two of retention's calls, and deletions
-arrive late. Each deletion is judged against what the users were told, by the true time. It catches ten of the thirteen planted
-bugs, one of them only at seed 412. The three about clocks have tests of their own: the one about the slow host survived 400 schedules, because a lagging horizon
-usually hides it.
+arrive late. Each deletion is judged against what the users were told, by the true time. It catches nine of the thirteen planted
+bugs, one of them only with more seeds. The others have tests of their own. The one about the slow host survived 400 schedules, because a
+lagging horizon usually hides it. The one about a shard that has gone back was caught in one run and not in the next. That showed that the
+schedules did not replay, because the hash that divides the groups had a random seed. It no longer has.
 
 Its only failures with no planted bug, at seed 769 and under another schedule at seed 64, were its own mistake. A deletion has two
 decisions with a call to shard 0 between them, and it judged the first by a rule that was set during that call. It now judges each
-decision as it is made, and 6,000 schedules with 89,000 deletions pass.
+decision as it is made, and 6,000 schedules with 92,000 deletions pass.
 
 ## The pace
 

@@ -71,6 +71,21 @@ func (n *testNode) begin() {
 	n.do(catalogtest.Own)
 }
 
+// forceStart starts the shard from old rows. It settles, and no operator resumes it.
+func (n *testNode) forceStart(old *memory.Shard, era uint64) {
+	n.rows = old.Copy()
+	n.begin()
+	n.do(func(tx *catalog.Tx) {
+		tx.NoteColdStart(era)
+		tx.EnterEra(era)
+	})
+	n.begin()
+	n.do(func(tx *catalog.Tx) {
+		tx.Walked()
+		tx.FinishSettling(tx.State.Recovery.Stamp)
+	})
+}
+
 // report is a whole sweep of usage and policies.
 func (n *testNode) report() {
 	for more := true; more; {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
@@ -68,13 +68,12 @@ var errTooMany = errors.New("the snapshots that the rule keeps do not fit in mem
 // fit in memory, it divides the values into parts, and lists the namespace once for each.
 func (l *listing) run(ctx context.Context, v visitor) error {
 	const mostParts = 4096
-	seed := maphash.MakeSeed()
 	for parts := uint64(1); ; parts *= 4 {
 		v.begin()
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
 			err = l.runPart(ctx, v, func(s *api.Snapshot) bool {
-				return parts == 1 || maphash.String(seed, s.Labels[l.rule.PerLabel])%parts == part
+				return parts == 1 || xxhash.Sum64String(s.Labels[l.rule.PerLabel])%parts == part
 			})
 		}
 		if !errors.Is(err, errTooMany) || l.rule.PerLabel == "" || parts == mostParts {

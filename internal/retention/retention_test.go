@@ -109,6 +109,20 @@ func TestASlowHostAfterAnOutageLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAShardThatForgotALaterExpiryDeletesNothing(t *testing.T) {
+	c := newTestCluster(t, 2)
+	n := c.nodes[1]
+	s := must(c.publish(n, "", 0, &api.PublishRequest{TtlMs: 1000}))
+	old := n.rows.Copy()
+	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id}))
+	n.forceStart(old, 1)
+	c.pass(time.Minute)
+	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), catalog.Expiry{})
+	if len(c.live()) != 1 || err == nil {
+		t.Fatalf("expired early, or gave no reason for waiting: %v", err)
+	}
+}
+
 func TestARuleWithMoreSurvivorsThanMemory(t *testing.T) {
 	const sandboxes = 200
 	c := newTestCluster(t, 3)

@@ -211,22 +211,12 @@ func (s *simulation) damage(k *known) {
 	}
 }
 
-// goBack forces a shard to start from old rows. It settles, and no operator resumes it.
+// goBack takes a shard back to its last backup, for the rest of the schedule.
 func (s *simulation) goBack(n *testNode) {
 	s.wentBack = true
 	s.squashes = nil
-	n.rows = s.backups[n].Copy()
 	s.moment++
-	n.begin()
-	n.do(func(tx *catalog.Tx) {
-		tx.NoteColdStart(uint64(s.moment))
-		tx.EnterEra(uint64(s.moment))
-	})
-	n.begin()
-	n.do(func(tx *catalog.Tx) {
-		tx.Walked()
-		tx.FinishSettling(tx.State.Recovery.Stamp)
-	})
+	n.forceStart(s.backups[n], uint64(s.moment))
 	live := s.live()
 	for _, k := range s.snapshots {
 		if _, found := live[k.Id]; !found {
