@@ -80,6 +80,17 @@ func (m Members) At(url string) uint64 {
 	return 0
 }
 
+// FirstToStand returns the voter that tries first to take a silent leader's place, or 0.
+// The choice goes round with the shard's number, so that one node does not win every election.
+func (m Members) FirstToStand(shard ids.Shard, leader uint64) uint64 {
+	others := slices.DeleteFunc(sortedKeys(m.Voters), func(id uint64) bool { return id == leader })
+	if len(others) == 0 {
+		return 0
+	}
+	slices.SortFunc(others, func(a, b uint64) int { return cmp.Compare(m.Voters[a], m.Voters[b]) })
+	return others[int(shard)%len(others)]
+}
+
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
 
 // A State is what a replica is doing.

@@ -110,3 +110,18 @@ func TestBusyLeadersComeToRest(t *testing.T) {
 		}
 	}
 }
+
+func TestEachVoterIsFirstToStandForItsShareOfShards(t *testing.T) {
+	// The IDs differ from shard to shard, and the nodes do not.
+	lists := []Members{Charter([]string{"a", "b", "c"}), Charter([]string{"c", "a", "b"})}
+	for silent, want := range map[string]string{"": "abcabc", "a": "bcbcbc"} {
+		got := ""
+		for shard := range ids.Shard(6) {
+			members := lists[shard%2]
+			got += members.Voters[members.FirstToStand(shard, members.At(silent))]
+		}
+		if got != want {
+			t.Errorf("with %q silent, the first to stand are %s, want %s", silent, got, want)
+		}
+	}
+}

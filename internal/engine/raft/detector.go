@@ -15,6 +15,11 @@ const (
 	longestSilence  = 600 * time.Millisecond
 	silenceMemory   = 30 * time.Second
 
+	// All voters but one wait this much longer, so that the shards of a dead node go to
+	// several others. After a start they wait longer still, since they start at different times.
+	handicap      = 45 * time.Millisecond
+	firstHandicap = 200 * time.Millisecond
+
 	// A pre-vote is repeated after this long, and then less and less often.
 	firstPreVoteRetry = 75 * time.Millisecond
 	// An election gets between this long and twice as long, for two syncs and a round trip.
@@ -88,6 +93,13 @@ func (d *detector) suspects(now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return now.Sub(d.lastSign) >= d.timeout()*4/5
+}
+
+// overdue returns for how much longer than its timeout the leader has been silent, and who that is, or 0.
+func (d *detector) overdue(now time.Time) (by time.Duration, leader uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return now.Sub(d.lastSign) - d.timeout(), d.leader
 }
 
 // postpone keeps the replica from standing before a time.

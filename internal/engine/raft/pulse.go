@@ -213,6 +213,14 @@ func (r *replica) resend(follower uint64) {
 // standIfDue asks for pre-votes if the detector says so.
 func (r *replica) standIfDue(now time.Time) {
 	_, term := r.follows()
+	overdue, leader := r.detector.overdue(now)
+	wait := handicap
+	if leader == 0 {
+		wait = firstHandicap
+	}
+	if overdue >= 0 && overdue < wait && r.k.members().FirstToStand(r.k.shard, leader) != r.id {
+		return
+	}
 	if r.detector.untilStanding(now, term) == 0 {
 		r.stand()
 	}
