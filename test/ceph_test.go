@@ -49,6 +49,7 @@ func TestCeph(t *testing.T) {
 	}{
 		{"MainJob", onCeph.mainJob},
 		{"HostCannotOverwrite", onCeph.hostCannotOverwrite},
+		{"UploadCannotCopy", onCeph.uploadCannotCopy},
 		{"GatewayDiesUnderLoad", onCeph.gatewayDiesUnderLoad},
 		{"LostTailIsFound", onCeph.lostTailIsFound},
 		{"FullQuota", onCeph.fullQuota},
@@ -301,4 +302,51 @@ func (w onCeph) fullQuota() {
 	w.check(err)
 	w.collectInCeph()
 	w.wantFiles(snapshot, map[string][]byte{"disk": data})
+}
+
+// uploadCannotCopy adds headers to a host's upload. Ceph 16 obeys them although they are not signed, so
+// they could copy any object of the bucket under the host's key, and let anybody read it there.
+func (w onCeph) uploadCannotCopy() {
+	const everybody = `uri="http://acs.amazonaws.com/groups/global/AllUsers"`
+	secret := noise(1000)
+	victim := w.add("", client.Bytes("disk", secret))
+	w.check(victim.Seal(w.ctx))
+	source := w.bucket.Bucket + "/" + victim.Layers()[0].Key
+	bucket, err := store.NewS3(w.bucket)
+	w.check(err)
+	send := func(method, url string, body []byte, headers ...map[string]string) int {
+		req, err := http.NewRequestWithContext(w.ctx, method, url, bytes.NewReader(body))
+		w.check(err)
+		for _, set := range headers {
+			for name, value := range set {
+				req.Header.Set(name, value)
+			}
+		}
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return 0 // the gateway hangs up on some refusals
+		}
+		resp.Body.Close()
+		return resp.StatusCode
+	}
+	for how, added := range map[string]map[string]string{
+		"a copy":                {"X-Amz-Copy-Source": source},
+		"a copy of a range":     {"X-Amz-Copy-Source": source, "X-Amz-Copy-Source-Range": "bytes=0-999"},
+		"a range in other case": {"X-Amz-Copy-Source": source, "X_Amz_Copy_Source_Range": "bytes=0-999"},
+		"a copy on a condition": {"X-Amz-Copy-Source": source, "X-Amz-Copy-Source-If-Match": "*"},
+		"a public object":       {"X-Amz-Acl": "public-read"},
+		"a grant to everybody":  {"X-Amz-Grant-Read": everybody},
+	} {
+		data := noise(len(secret))
+		l := w.add("", client.Bytes("disk", data)).Layers()[0]
+		send(http.MethodPut, l.Transfer.Url, data, l.Transfer.Headers, added)
+		stored, _, _ := bucket.Read(w.ctx, l.Key) // it is best if there is none
+		if bytes.Equal(stored, secret) {
+			w.Errorf("%s: the host's object has another layer's bytes", how)
+		}
+		unsigned, _, _ := strings.Cut(l.Transfer.Url, "?")
+		if send(http.MethodGet, unsigned, nil) == http.StatusOK {
+			w.Errorf("%s: anybody can read the host's object", how)
+		}
+	}
 }

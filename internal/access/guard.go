@@ -33,6 +33,7 @@ const FromHeader = "Tidemark-From"
 // Catalog is what the rules need to ask.
 type Catalog interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
+	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
 	grants.Catalog
 }
 

@@ -160,7 +160,7 @@ func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, re
 		return g.checkNameOfHost(ctx, who, req, reply, failure)
 	}
 	if listing, ok := reply.(*api.ListNamesResponse); ok && who.Role == certs.User && failure == nil {
-		dropOthersNames(who, listing)
+		return g.keepToOwnNames(ctx, who, request.(*api.ListNamesRequest), listing)
 	}
 	return failure
 }

@@ -81,11 +81,31 @@ func (g *Guard) listsNames(ctx context.Context, who *certs.Identity, req *api.Li
 	return nameInScope(who, readable(who), req.Prefix)
 }
 
-// dropOthersNames is needed because an admin can give a shared snapshot a name in any
+// keepToOwnNames is needed because an admin can give a shared snapshot a name in any
 // namespace, and because the prefix of a pattern also matches names with no slash.
-func dropOthersNames(who *certs.Identity, listing *api.ListNamesResponse) {
+// A page token is a name too, so a page must end on one that the user may see.
+func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest, listing *api.ListNamesResponse) error {
+	const largestPage = 1000
 	scope := readable(who)
-	listing.Names = slices.DeleteFunc(listing.Names, func(n *api.Name) bool { return nameInScope(who, scope, n.Name) != nil })
+	isOthers := func(n *api.Name) bool { return nameInScope(who, scope, n.Name) != nil }
+	listing.Names = slices.DeleteFunc(listing.Names, isOthers)
+	for len(listing.Names) == 0 && listing.NextPageToken != "" {
+		next, err := g.catalog.ListNames(ctx, &api.ListNamesRequest{
+			Prefix: req.Prefix, Snapshot: req.Snapshot, PageSize: largestPage, PageToken: listing.NextPageToken,
+		})
+		if err != nil {
+			return err
+		}
+		listing.NextPageToken = next.NextPageToken
+		if i := slices.IndexFunc(next.Names, func(n *api.Name) bool { return !isOthers(n) }); i >= 0 {
+			listing.Names = next.Names[i : i+1] // one fits any page size
+			listing.NextPageToken = next.Names[i].Name
+		}
+	}
+	if listing.NextPageToken != "" {
+		listing.NextPageToken = listing.Names[len(listing.Names)-1].Name
+	}
+	return nil
 }
 
 // setsName needs the right to write to the snapshot too, because a name keeps its owner from deleting it.

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // Users delete snapshots by their age, so a wrong age loses data. A snapshot's
 // time of creation is the shard's idea of the present, which no single clock
@@ -59,6 +62,13 @@ func (tx *Tx) notePublished(l *Layer, created int64) {
 		l.published = created
 		tx.putLayer(*l)
 	}
+}
+
+// agesDescendants reports whether later snapshots on a head must come after this one. Anybody who may read
+// a template can publish its head again, at a time that they have pushed into the future. If that counted,
+// other tenants' forks would look newer than their later snapshots, which retention would then delete.
+func (req Publish) agesDescendants(head Layer) bool {
+	return !req.Confined || tenants.Namespace(head.payer.Namespace) == tenants.Namespace(req.Namespace)
 }
 
 // An Original is what a snapshot's own shard said about it to a publish that

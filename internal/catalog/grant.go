@@ -277,6 +277,8 @@ type Publish struct {
 	Namespace string
 	Labels    []Label
 	TTL       int64 // in milliseconds; 0 if it does not expire
+	// Confined says that the caller has no say over other namespaces than this one.
+	Confined bool
 
 	// What other shards have said about the snapshots that the request names.
 	After  int64     // the creation time of the one that it follows, or 0
@@ -311,7 +313,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
 		}
 		s.Created = created
 		tx.setLifetime(&s, req)
-		tx.notePublished(&head, created)
+		if req.agesDescendants(head) {
+			tx.notePublished(&head, created)
+		}
 		return tx.publish(s, tx.newID()), nil
 	})
 	if err != nil {

@@ -44,6 +44,8 @@ type Permit struct {
 	Labels    map[string]string
 	// Follows does too. It is empty if a shard that was needed to check it is down.
 	Follows string
+	// Confined says that the caller may write only to some namespaces.
+	Confined bool
 }
 
 func notGranted(format string, args ...any) error { return api.Errorf(api.NotGranted, format, args...) }
@@ -112,7 +114,7 @@ func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.Publish
 	if err != nil {
 		return Permit{}, err
 	}
-	permit := Permit{Terms: a.terms}
+	permit := Permit{Terms: a.terms, Confined: a.kind != unlimited}
 	permit.Namespace, err = a.writesTo(req.Namespace)
 	if err != nil {
 		return Permit{}, err

@@ -19,7 +19,8 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	if len(req.Proof) == 0 {
 		return getHold.byID(ctx, c, "hold", req.Hold, req)
 	}
-	limited, cancel := context.WithTimeout(ctx, shardWait)
+	// The caller must not cut the wait short, or it could make a shard that is well seem not to answer.
+	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardWait)
 	defer cancel()
 	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared})
 	// Overload counts too, because the calls that wait for a dead shard soon fill its room.

@@ -65,6 +65,7 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	f := newForm("publish")
 	publish.Namespace = f.namespace(permit.Namespace)
 	publish.Labels = f.labels(permit.Labels)
+	publish.Confined = permit.Confined
 	if f.err != nil {
 		return f.err
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -43,6 +44,7 @@ type s3 struct {
 	prefix      string // of every key; it is empty, or ends with a slash
 	region      string
 	where       string // for errors
+	isAmazon    bool
 
 	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
@@ -70,6 +72,7 @@ func NewS3(c config.Store) (Bucket, error) {
 		DisableCompression:  true,
 	}}
 	s := &s3{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
+	s.isAmazon = s3utils.IsAmazonEndpoint(*u)
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
 	options := minio.Options{
 		Creds:        credentials.New(s.credentials),
@@ -328,7 +331,19 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
 	headers := boundTo(size, sum)
 	headers["If-None-Match"] = "*"
+	if !s.isAmazon {
+		maps.Copy(headers, onlyAnUpload)
+	}
 	return s.presign(http.MethodPut, key, nil, headers, valid)
+}
+
+// onlyAnUpload are signed into a host's PUT, so that the host cannot give them other values. Amazon S3 refuses
+// X-Amz headers that are not signed, but Ceph obeys them. A host could then add X-Amz-Copy-Source and X-Amz-Acl,
+// and read any object that the nodes can. A plain PUT ignores the range and the condition, and no copy passes them.
+var onlyAnUpload = map[string]string{
+	"X-Amz-Acl":                  "private",
+	"X-Amz-Copy-Source-If-Match": "none",
+	"X-Amz-Copy-Source-Range":    "none",
 }
 
 // boundTo returns the headers that make a store refuse any other bytes.

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +27,9 @@ type attacker struct {
 	trunk *trunk.Client
 	json  api.RepositoryServiceClient
 	user  api.RepositoryServiceClient
+	rules api.TenantServiceClient
+	// large is a hold whose terms are as large as a grant allows.
+	large *client.Hold
 }
 
 type flood struct {
@@ -44,6 +49,10 @@ var floods = map[string]flood{
 	"ungranted": {1, 2000, attacker.pinWithNoGrant},
 	"topology":  {1, 2000, attacker.topology},
 	"listings":  {1, 100, attacker.list},
+	"names":     {1, 100, attacker.listNames},
+	"labels":    {1, 200, attacker.publishLargeLabels},
+	"terms":     {1, 500, attacker.keepLargeTerms},
+	"rules":     {1, 100, attacker.setRule},
 	"tenant":    {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
 }
 
@@ -97,12 +106,51 @@ func (a attacker) list(ctx context.Context) error {
 	return err
 }
 
+func (a attacker) listNames(ctx context.Context) error {
+	_, err := a.user.ListNames(ctx, &api.ListNamesRequest{Prefix: a.Namespace + "/", PageSize: 1000})
+	return err
+}
+
+// publishLargeLabels sends small requests, whose snapshots get large labels from the terms.
+func (a attacker) publishLargeLabels(ctx context.Context) error {
+	_, err := a.trunk.Publish(ctx, &api.PublishRequest{
+		Token: ids.NewToken().String(), Holder: a.ID(), Head: a.large.Head(), CitedHolds: []string{a.large.ID()},
+	})
+	return err
+}
+
+// keepLargeTerms makes holds that inherit large terms, and never releases them.
+func (a attacker) keepLargeTerms(ctx context.Context) error {
+	_, err := a.trunk.Pin(ctx, &api.PinRequest{
+		Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.large.Head()}, CitedHolds: []string{a.large.ID()},
+	})
+	return err
+}
+
+func (a attacker) setRule(ctx context.Context) error {
+	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
+	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: a.Namespace, Rule: rule})
+	return err
+}
+
+func largeLabels() map[string]string {
+	labels := map[string]string{}
+	for i := range 32 {
+		labels[fmt.Sprint(i)] = rand.Text() + strings.Repeat("x", 130)
+	}
+	return labels
+}
+
 func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	m, err := s.newHost(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hold, err := s.schedule(ctx, m)
+	hold, err := s.schedule(ctx, m, nil)
+	if err != nil {
+		return nil, err
+	}
+	large, err := s.schedule(ctx, m, largeLabels())
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +171,7 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 		a := attacker{
 			machine: m, stage: s, hold: hold, draft: draft, trunk: trunk.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
-			user: api.NewRepositoryServiceClient(asUser, url),
+			user: api.NewRepositoryServiceClient(asUser, url), rules: api.NewTenantServiceClient(asUser, url), large: large,
 		}
 		_ = a.topology(ctx) // this opens the trunk
 		attackers = append(attackers, a)

@@ -31,7 +31,7 @@ var (
 	binary    = flag.String("binary", "bin/tidemark", "the nodes' program")
 	nodeCores = flag.String("node-cores", "2", "GOMAXPROCS for each node")
 	duration  = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
-	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,tenant,none", "the floods to run")
+	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,names,labels,terms,rules,tenant,none", "the floods to run")
 	ownHost   = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
 	child     = flag.String("child", "", "run this flood, on the stage that is on standard input")
 )
@@ -132,6 +132,9 @@ func newStage(ctx context.Context, cluster *local.Cluster, dir, namespace string
 			return s, err
 		}
 		s.Snapshot = snapshot.Id
+		if _, err := user.SetName(ctx, fmt.Sprintf("%s/app:%d", namespace, i), snapshot.Id); err != nil {
+			return s, err
+		}
 	}
 	return s, draft.Release(ctx)
 }
@@ -166,12 +169,12 @@ func (s stage) newHost(ctx context.Context) (machine, error) {
 }
 
 // schedule pins the tenant's snapshot on a machine.
-func (s stage) schedule(ctx context.Context, m machine) (*client.Hold, error) {
+func (s stage) schedule(ctx context.Context, m machine, labels map[string]string) (*client.Hold, error) {
 	signer, err := client.NewSigner(s.APIKey)
 	if err != nil {
 		return nil, err
 	}
-	grant, err := signer.Sign(client.Grant{Host: m.name, Snapshot: s.Snapshot, Namespace: s.Namespace, Deadline: time.Now().Add(time.Hour)})
+	grant, err := signer.Sign(client.Grant{Host: m.name, Snapshot: s.Snapshot, Namespace: s.Namespace, Labels: labels, Deadline: time.Now().Add(time.Hour)})
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +224,7 @@ func (s stage) measure(ctx context.Context, m machine) (took []time.Duration, fa
 		sandboxes.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 			defer cancel()
-			hold, err := s.schedule(ctx, m)
+			hold, err := s.schedule(ctx, m, nil)
 			record(due, err)
 			if err != nil {
 				return

@@ -1,0 +1,150 @@
+package test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// TestTheft has the attacks that once worked for somebody with one host's credential and one tenant's key.
+func TestTheft(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithGrants(t)
+	for name, run := range map[string]func(*world){
+		"a proof with a short deadline": proofWithAShortDeadline,
+		"names in page tokens":          namesInPageTokens,
+	} {
+		t.Run(name, func(t *testing.T) { run(enter(t, cluster)) })
+	}
+}
+
+// proofWithAShortDeadline has a fenced host make a healthy shard seem not to answer.
+func proofWithAShortDeadline(w *world) {
+	victim := w.newTenant()
+	stolen := w.newMachine()
+	hold, _ := w.schedule(victim, stolen, w.publishAs(victim))
+	proof := ask(w, stolen.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Renewal.Proof
+	w.check(w.sdk.Fence(w.ctx, stolen.Host.ID(), "stolen"))
+	eventually(w, "the hold has ended", func() bool {
+		return ask(w, stolen.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Hold.Released
+	})
+
+	over, err := client.Config{Credential: stolen.path}.HTTP()
+	w.check(err)
+	body, err := protojson.Marshal(&api.GetHoldRequest{Hold: hold.ID(), Proof: proof})
+	w.check(err)
+	for _, node := range w.cluster.Nodes() {
+		for _, timeoutMs := range []string{"0", "1", "1", "1", "2"} {
+			req, err := http.NewRequestWithContext(w.ctx, http.MethodPost, node.URL+api.RepositoryServiceGetHoldProcedure, strings.NewReader(string(body)))
+			w.check(err)
+			req.Header.Set("Content-Type", "application/json")
+			req.Header.Set("Connect-Timeout-Ms", timeoutMs)
+			began := time.Now()
+			resp, err := over.Do(req)
+			w.check(err)
+			text, err := io.ReadAll(resp.Body)
+			resp.Body.Close()
+			w.check(err)
+			var reply struct{ Unconfirmed bool }
+			w.check(json.Unmarshal(text, &reply))
+			// On a busy machine the shard may really be slow. Then the node has waited for it.
+			if reply.Unconfirmed && time.Since(began) < time.Second {
+				w.Fatalf("with a deadline of %s ms, a fenced host got new URLs from %s", timeoutMs, node.URL)
+			}
+		}
+	}
+}
+
+func namesInPageTokens(w *world) {
+	templates := w.newTenant()
+	ada := w.newTenant("--read", templates.namespace)
+	template := w.publishAs(templates)
+	own := ada.namespace + "/base:1"
+	for _, name := range []string{"a-secret/app:1", "a-secret/app:2", own, "z-secret/app:1", "z-secret/app:2"} {
+		w.check(failure(w.sdk.SetName(w.ctx, name, template.Id)))
+	}
+	req := &api.ListNamesRequest{Snapshot: template.Id, PageSize: 1}
+	var listed []string
+	for {
+		page := ask(w, ada.sdk.Raw().ListNames, req)
+		if strings.Contains(page.String(), "secret") {
+			w.Fatalf("a page shows another tenant's name: %v", page)
+		}
+		for _, name := range page.Names {
+			listed = append(listed, name.Name)
+		}
+		if page.NextPageToken == "" {
+			break
+		}
+		req.PageToken = page.NextPageToken
+	}
+	if len(listed) != 1 || listed[0] != own {
+		w.Errorf("the listing has %q, want only %q", listed, own)
+	}
+}
+
+// A tenant publishes a shared head again, with a time in the future. If other tenants' forks came after
+// that time, their retention would take those for the newest, and delete newer snapshots.
+func TestATenantCannotAgeATemplate(t *testing.T) {
+	t.Parallel()
+	clockFile := filepath.Join(t.TempDir(), "clock")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.Testing.ClockFile = clockFile
+	}}))
+	setClock := func(offset time.Duration) {
+		w.check(os.WriteFile(clockFile, []byte(offset.String()), 0o600))
+		time.Sleep(500 * time.Millisecond) // the node reads it ten times a second
+	}
+	templates := w.newTenant()
+	mallory := w.newTenant("--read", templates.namespace)
+	victim := w.newTenant("--read", templates.namespace)
+	template := w.publishAs(templates)
+
+	// A tenant could get ahead of the clock by itself, a millisecond for each publish, if it published
+	// fast enough. Two wrong clocks do the same on a machine of any speed.
+	const lead = 2 * time.Minute
+	draft, err := mallory.host.AddLayers(w.ctx, "", randomLayers(1)...)
+	w.check(err)
+	w.check(draft.Seal(w.ctx))
+	setClock(lead)
+	ahead := ask(w, mallory.sdk.Raw().Publish, &api.PublishRequest{
+		Token:  ids.TokenAt(time.Now().Add(lead).UnixMilli(), 0, 1).String(),
+		Holder: mallory.host.ID(), Head: draft.Head(), CitedHolds: []string{draft.ID()},
+	}).Snapshot
+	w.expect(ahead.CreatedUnixMs > time.Now().Add(lead/2).UnixMilli(), "the wrong clocks to have no effect")
+	setClock(0)
+
+	hold, err := mallory.host.Pin(w.ctx, template.Id)
+	w.check(err)
+	ask(w, mallory.sdk.Raw().Publish, &api.PublishRequest{
+		Token: token(), Holder: mallory.host.ID(), Head: template.Head, Follows: ahead.Id, CitedHolds: []string{hold.ID()},
+	})
+
+	base, err := victim.host.Pin(w.ctx, template.Id)
+	w.check(err)
+	fork, err := w.checkpoint(victim.host.Citing(base.ID()), base.Head(), client.PublishOptions{})
+	w.check(err)
+	newer := w.publishAs(victim)
+	if newer.CreatedUnixMs < fork.CreatedUnixMs {
+		w.Errorf("the victim's newest snapshot seems %d ms older than its fork of the template", fork.CreatedUnixMs-newer.CreatedUnixMs)
+	}
+
+	// Within a tenant, descent still outranks the clocks.
+	child, err := w.checkpoint(mallory.host.Citing(draft.ID()), draft.Head(), client.PublishOptions{})
+	w.check(err)
+	w.expect(child.CreatedUnixMs > ahead.CreatedUnixMs, "a child to be no younger than its parent")
+}
