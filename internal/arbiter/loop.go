@@ -28,7 +28,7 @@ func gap(decisions int) time.Duration {
 	const scale, longest = 750 * time.Microsecond, 8 * time.Millisecond
 	// A node has several shards, each too quiet for the square root to matter.
 	// Their commits were two fifths of its work (journal/cost-of-a-call.md).
-	const step, usual = 1250 * time.Microsecond, 5 * time.Millisecond
+	const step, usual = 2500 * time.Microsecond, 6 * time.Millisecond
 	others := time.Duration(decisions - 1)
 	busy := time.Duration(math.Sqrt(float64(others)) * float64(scale))
 	return min(max(min(others*step, usual), busy), longest)
