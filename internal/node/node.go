@@ -4,11 +4,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,12 +62,12 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err := n.loadCredential(); err != nil {
 		return err
 	}
-	listener, err := socket.Listen(ctx, c.Listen)
+	listener, err := listenSoon(ctx, c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses that address, or change url or listen in the config", err)
 	}
 	defer listener.Close()
-	lock, err := dirs.Lock(c.Dir, "another node")
+	lock, err := dirs.LockSoon(c.Dir, "another node")
 	if err != nil {
 		return fmt.Errorf("dir: %w", err)
 	}
@@ -152,4 +156,18 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	n.engine = replicas
 	mux.Handle("/cluster/", replicas.Handler())
 	return replicas.Rejoined, nil
+}
+
+// listenSoon waits a little for an address that is in use. A node that has just been killed
+// keeps its address until the system has freed its memory, which can take a second.
+func listenSoon(ctx context.Context, address string) (net.Listener, error) {
+	const patience, pause = 3 * time.Second, 20 * time.Millisecond
+	deadline := time.Now().Add(patience)
+	for {
+		listener, err := socket.Listen(ctx, address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		}
+		time.Sleep(pause)
+	}
 }
