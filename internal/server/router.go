@@ -68,8 +68,9 @@ type Router struct {
 	observer   *insight.Observer // set by Mount
 	guard      *access.Guard     // likewise, if there is one
 
-	local      [ids.MaxShards]atomic.Pointer[Local]
-	inProgress [ids.MaxShards][classes]atomic.Int64
+	local          [ids.MaxShards]atomic.Pointer[Local]
+	inProgress     [ids.MaxShards][classes]atomic.Int64
+	awaitingLeader [classes]atomic.Int64
 	// leaderless has the calls that wait for their shard to answer, and relaying
 	// those that have waited for a while on its leader.
 	leaderless, relaying [ids.MaxShards]waitList
@@ -140,9 +141,7 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 	}
 	reply, answered, err := m.try(ctx, c, id, req)
 	if !answered && !c.relayed(ctx) {
-		waiting, cancel := context.WithTimeout(ctx, leaderWait)
-		defer cancel()
-		c.leaderless[id].until(waiting, func() bool {
+		c.awaitLeader(ctx, id, func() bool {
 			reply, answered, err = m.try(ctx, c, id, req)
 			return answered
 		})
@@ -151,6 +150,20 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 		return nil, api.Elsewhere("shard %d has no leader that this node can reach (%v); retry with the same token", id, err)
 	}
 	return reply, err
+}
+
+// awaitLeader repeats try until it succeeds or leaderWait is over. The calls of all shards that
+// have no leader share one bound, or a few such shards would leave no room for the others.
+func (r *Router) awaitLeader(ctx context.Context, id ids.Shard, try func() bool) {
+	class := classIn(ctx)
+	waiting := r.awaitingLeader[class].Add(1)
+	defer r.awaitingLeader[class].Add(-1)
+	if waiting > nodeLimits[class]/shardShare {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderWait)
+	defer cancel()
+	r.leaderless[id].until(ctx, try)
 }
 
 // try makes a call once. Unless the shard answered, the error says why it did not.
