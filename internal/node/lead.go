@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,9 @@ import (
 // cachedRows takes about 4 MB for each shard that the node leads.
 const cachedRows = 1 << 13
 
+// readers are enough to keep a disk or a database busy, and few enough to take short turns on the processors.
+var readers = arbiter.NewReaders(max(32, 4*runtime.GOMAXPROCS(0)))
+
 // lead takes one epoch after another, for as long as the engine says to try.
 // Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
@@ -51,7 +55,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		CachedRows: cachedRows,
+		CachedRows: cachedRows, Readers: readers,
 	})
 	if err != nil {
 		return err
