@@ -16,7 +16,7 @@ The machine was shared, with a load average of 30 to 130 on 32 cores. With no fl
 | Pins with no grant | 260 | 10 | 11, 10, 7 | |
 | `GetTopology` | 46 | 31 | 12, 10, 26 | |
 | A user lists 1,000 snapshots with sizes | 1,840 | 21 | 17, 34, 32 | |
-| Seals of 60 layers that were never uploaded | all failed | | over 5,000, twice | 33 |
+| Seals of 60 layers that were never uploaded | all failed | | over 5,000, twice | 59, 33 |
 | Twenty hosts of one tenant pin | 140 | 168 | 61, 56, 69, 24, 29 | 17, **2,375**, 29, 16, 14, 25 |
 
 The one run at 2,375 ms is not explained. The machine's disk was stalling at about that time.
@@ -51,7 +51,7 @@ costs the caller nothing and the store 60 requests. That flood stopped the clust
 now have places of their own, which they keep until they are done.
 
 A stolen host could also fill the queue of a tenant whose sandbox it runs, and delay that tenant's other hosts. Each caller now has 16
-places on a shard before it joins its namespace's queue. With `-own-host`, the p99 was 5 to 29 ms in six runs, and 60 in one.
+places on a shard before it joins its namespace's queue. With `-own-host`, the p99 was 5 to 29 ms in five runs, and 60 in one.
 
 ## What is not limited
 
