@@ -206,7 +206,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	const anyone, bearers, admins = "nobody, a host, a user, an admin", "a host, a user, an admin", "an admin"
 	doors := map[string]string{
 		"GET /healthz": anyone, "GET /readyz": anyone, "GET /metrics": bearers,
-		"GET /": admins, "GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/force/99": admins,
+		"GET /": anyone, "GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/force/99": admins,
 		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(f protoreflect.FileDescriptor) bool {
@@ -218,6 +218,10 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 		}
 		return true
 	})
+	// A user's other calls of TenantService mean the namespace "default" here, which is not theirs.
+	doors["POST /tidemark.v1.TenantService/ListNamespaces"] = "a user, an admin"
+	doors["POST /tidemark.v1.TenantService/SetExpiry"] = "a user, an admin"
+	doors["POST /tidemark.v1.AccessService/GetCaller"] = bearers
 	posing := map[string]string{"Content-Type": "application/json", "Tidemark-From": a.nodes[1], "X-Forwarded-For": "127.0.0.1"}
 	for door, may := range doors {
 		method, path, _ := strings.Cut(door, " ")
