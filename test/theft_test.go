@@ -6,11 +6,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -27,6 +30,7 @@ func TestTheft(t *testing.T) {
 	for name, run := range map[string]func(*world){
 		"a proof with a short deadline": proofWithAShortDeadline,
 		"names in page tokens":          namesInPageTokens,
+		"pages of large labels":         pagesOfLargeLabels,
 	} {
 		t.Run(name, func(t *testing.T) { run(enter(t, cluster)) })
 	}
@@ -94,6 +98,40 @@ func namesInPageTokens(w *world) {
 	}
 	if len(listed) != 1 || listed[0] != own {
 		w.Errorf("the listing has %q, want only %q", listed, own)
+	}
+}
+
+func pagesOfLargeLabels(w *world) {
+	const snapshots = 70
+	mallory := w.newTenant()
+	labels := map[string]string{}
+	for i := range 32 {
+		labels[strconv.Itoa(i)] = strings.Repeat("x", 1024)
+	}
+	draft, err := mallory.host.AddLayers(w.ctx, "", randomLayers(1)...)
+	w.check(err)
+	for range snapshots {
+		ask(w, mallory.sdk.Raw().Publish, &api.PublishRequest{
+			Token: token(), Holder: mallory.host.ID(), Head: draft.Head(), Labels: labels, CitedHolds: []string{draft.ID()},
+		})
+	}
+	req := &api.ListSnapshotsRequest{Namespace: mallory.namespace, PageSize: 1000}
+	var listed []string
+	for {
+		page := ask(w, mallory.sdk.Raw().ListSnapshots, req)
+		if size := proto.Size(page); size > 1<<20 {
+			w.Fatalf("a page has %d bytes", size)
+		}
+		for _, s := range page.Snapshots {
+			listed = append(listed, s.Id)
+		}
+		if page.NextPageToken == "" {
+			break
+		}
+		req.PageToken = page.NextPageToken
+	}
+	if len(listed) != snapshots || len(slices.Compact(listed)) != snapshots {
+		w.Errorf("the pages have %q, want %d different snapshots", listed, snapshots)
 	}
 }
 

@@ -14,6 +14,10 @@ type Query struct {
 	Limit     int
 }
 
+// maxPageBytes bounds the labels that a page reads. A thousand snapshots can have 40 MB of them,
+// and one tenant's listings would then take the nodes' memory and CPU from the others.
+const maxPageBytes = 512 << 10
+
 // Snapshots lists them in the order of publication. If there may be more, it
 // returns the After of the next page, even if this one is short.
 func (v *View) Snapshots(q Query) (found []Snapshot, next uint64) {
@@ -28,9 +32,16 @@ func (v *View) Snapshots(q Query) (found []Snapshot, next uint64) {
 	if len(serials) > q.Limit {
 		serials, next = serials[:q.Limit], serials[q.Limit-1]
 	}
-	for _, serial := range serials {
+	labelBytes := 0
+	for i, serial := range serials {
+		if labelBytes >= maxPageBytes {
+			return found, serials[i-1]
+		}
 		// The index has only hashes, and outside the order it may be out of date.
 		s, err := v.Snapshot(ids.Snapshot{Shard: v.shard, Serial: serial})
+		for _, l := range s.Labels {
+			labelBytes += len(l.Name) + len(l.Value)
+		}
 		lacks := func(l Label) bool { return !slices.Contains(s.Labels, l) }
 		if err == nil && s.Namespace == q.Namespace && !slices.ContainsFunc(q.Labels, lacks) {
 			found = append(found, s)

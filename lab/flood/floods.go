@@ -50,6 +50,7 @@ var floods = map[string]flood{
 	"topology":  {1, 2000, attacker.topology},
 	"listings":  {1, 100, attacker.list},
 	"names":     {1, 100, attacker.listNames},
+	"pages":     {1, 100, attacker.listLargePages},
 	"labels":    {1, 200, attacker.publishLargeLabels},
 	"terms":     {1, 500, attacker.keepLargeTerms},
 	"rules":     {1, 100, attacker.setRule},
@@ -104,6 +105,26 @@ func (a attacker) topology(ctx context.Context) error {
 func (a attacker) list(ctx context.Context) error {
 	_, err := a.user.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Namespace, PageSize: 1000, Sizes: true})
 	return err
+}
+
+func (a attacker) listLargePages(ctx context.Context) error {
+	_, err := a.user.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: a.Namespace, PageSize: 1000, Labels: map[string]string{"large": "yes"}})
+	return err
+}
+
+// publishLargePage makes the snapshots for listLargePages.
+func publishLargePage(ctx context.Context, draft *client.Draft) error {
+	labels := map[string]string{"large": "yes"}
+	for i := range 31 {
+		labels[fmt.Sprint(i)] = strings.Repeat("x", 1024)
+	}
+	for i := range 1000 {
+		labels["0"] = fmt.Sprint(i)
+		if _, err := draft.Publish(ctx, "", labels); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a attacker) listNames(ctx context.Context) error {
