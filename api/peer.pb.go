@@ -3372,6 +3372,7 @@ type ListShardSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Request       *ListSnapshotsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Share         string                 `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"` // whose turn at the shard's listings this takes; empty for admins and nodes, who need none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3418,6 +3419,13 @@ func (x *ListShardSnapshotsRequest) GetRequest() *ListSnapshotsRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *ListShardSnapshotsRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -3640,10 +3648,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"n\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\x84\x01\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
-	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest2\xeb\x13\n" +
+	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xeb\x13\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +

@@ -110,6 +110,7 @@ func pagesOfLargeLabels(w *world) {
 	}
 	draft, err := mallory.host.AddLayers(w.ctx, "", randomLayers(1)...)
 	w.check(err)
+	w.check(draft.Seal(w.ctx))
 	for range snapshots {
 		ask(w, mallory.sdk.Raw().Publish, &api.PublishRequest{
 			Token: token(), Holder: mallory.host.ID(), Head: draft.Head(), Labels: labels, CitedHolds: []string{draft.ID()},

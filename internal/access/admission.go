@@ -52,6 +52,9 @@ func shareOf(who *certs.Identity) string {
 	return "the users of " + strings.Join(who.Namespaces, ",")
 }
 
+// ShareOf returns whose places the caller of a plain request uses, or "" if it needs none.
+func ShareOf(ctx context.Context) string { return shareOf(identity(ctx)) }
+
 // A visit is one call's way through the guard.
 type visit struct {
 	guard   *Guard

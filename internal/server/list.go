@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -21,7 +22,7 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
-		page, err := c.Peers().ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
+		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
 				PageSize: size, PageToken: after,
@@ -30,6 +31,21 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 		return page.GetSnapshots(), page.GetNextPageToken(), err
 	})
 	return &api.ListSnapshotsResponse{Snapshots: snapshots, NextPageToken: next}, err
+}
+
+// sharedPeers lists snapshots in the turns of one share.
+type sharedPeers struct {
+	api.PeerServiceClient
+	share string
+}
+
+// peersFor is Peers for a request that lists snapshots on its caller's behalf.
+func (c calls) peersFor(ctx context.Context) sharedPeers {
+	return sharedPeers{c.Peers(), access.ShareOf(ctx)}
+}
+
+func (p sharedPeers) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	return p.PeerServiceClient.ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{Shard: req.Shard, Request: req.Request, Share: p.share})
 }
 
 // acrossShards fills a page from one shard after another. Its page token is a

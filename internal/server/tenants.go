@@ -83,7 +83,7 @@ func (c calls) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest)
 		return nil, shard.Explain(err)
 	}
 	question := retention.Question{Request: req, Shards: int(shards), Now: now, Until: time.Now().Add(planTimeout)}
-	reply, err := retention.Plan(ctx, c.Peers(), retention.DefaultSizes, question)
+	reply, err := retention.Plan(ctx, c.peersFor(ctx), retention.DefaultSizes, question)
 	return reply, shard.Explain(err)
 }
 

@@ -18,6 +18,8 @@ type Admission struct {
 	callers, tenants *fair.Queue
 	// verifying bounds the requests that one caller's seals and publishes send to the store.
 	verifying *fair.Queue
+	// listing gives each tenant one page of snapshots at a time, through however many nodes it asks.
+	listing *fair.Queue
 }
 
 // NewAdmission returns the queues for one shard. The governor is the node's.
@@ -29,6 +31,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 		// that wait must fit well within the server's limit for a shard.
 		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
+		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
 	}
 }
 
@@ -110,4 +113,21 @@ func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []c
 	}
 	turn.End()
 	return verdicts, err
+}
+
+// listInTurn reads a page of a listing. That can keep a core busy for many milliseconds, so the
+// share's next page must wait four times as long, and gets at most a fifth of a core.
+func (a Admission) listInTurn(ctx context.Context, share string, read func()) error {
+	const (
+		restFactor  = 4
+		longestRest = time.Second // a read that has waited for the disk has not used a core
+	)
+	turn, err := a.listing.Enter(ctx, share, 1)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	defer func() { turn.EndAfter(min(restFactor*time.Since(began), longestRest)) }()
+	read()
+	return nil
 }

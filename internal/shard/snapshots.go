@@ -178,7 +178,10 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
-		return s.snapshotsReply(view, query, req)
+		var page *api.ListSnapshotsResponse
+		var readErr error
+		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, query, req) })
+		return page, cmp.Or(waitErr, readErr)
 	})
 }
 

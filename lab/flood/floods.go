@@ -51,6 +51,7 @@ var floods = map[string]flood{
 	"listings":  {1, 100, attacker.list},
 	"names":     {1, 100, attacker.listNames},
 	"pages":     {1, 100, attacker.listLargePages},
+	"plans":     {1, 20, attacker.plan},
 	"labels":    {1, 200, attacker.publishLargeLabels},
 	"terms":     {1, 500, attacker.keepLargeTerms},
 	"rules":     {1, 100, attacker.setRule},
@@ -151,6 +152,11 @@ func (a attacker) keepLargeTerms(ctx context.Context) error {
 func (a attacker) setRule(ctx context.Context) error {
 	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
 	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: a.Namespace, Rule: rule})
+	return err
+}
+
+func (a attacker) plan(ctx context.Context) error {
+	_, err := a.rules.PlanRetention(ctx, &api.PlanRetentionRequest{Namespace: a.Namespace, Rule: &api.RetentionRule{KeepLast: 1}})
 	return err
 }
 
