@@ -1,7 +1,7 @@
 # What one stolen host and one tenant's key could do
 
 A reviewer who had written none of the code read the rules for grants, and then attacked a running cluster. The checks of
-who may call what held. What failed were things beside them: a store's habits, a deadline, a page token and a time.
+who may call what held. What failed were things beside them: a store's habits, a deadline, a page token, a time and the cost of a listing.
 
 ## An upload URL could read the whole bucket
 
@@ -45,6 +45,22 @@ in the right order should get ahead of the clock. In two tries on a busy machine
 
 Now a caller who is confined to some namespaces changes a layer's time only if the layer was added in the namespace that it publishes to.
 Comparing the namespaces for every caller was simpler, but admins may add layers without naming one.
+
+## One key's listings delayed everybody's pins
+
+A caller had four listings in progress on each node, but a page could take any time, and all nodes passed theirs to the same leader.
+A thousand snapshots with the largest labels make a page of 32 MB. These are another tenant's pins and `AddLayers` in `lab/flood`, on
+three nodes of two cores. The machine's load average was 50 to 80 on 32 cores, so the p99 says little, and each figure is one run of 4 s.
+
+| Flood | p50 before, ms | p50 after | p99 before | p99 after |
+|---|--:|--:|--:|--:|
+| None | 3.8, 4.5 | 6.5, 5.2 | 127, 134 | 84, 85 |
+| `pages`, of large labels | 280, 183 | 5.1, 10.7 | 629, 601 | 80, 88 |
+| `listings`, with sizes | 81 | 5.1, 11.4 | 431 | 115, 115 |
+
+A page now ends after 512 KiB of labels. And the shard, which is where the work is done, reads one page at a time for each tenant, and
+then makes that tenant wait four times as long. A limit on the first node would have grown with the number of nodes. The price is that a
+tenant's long listing, or dry run of retention, takes up to five times as long. Admins and the cluster's own retention do not wait.
 
 ## What remains
 
