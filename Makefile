@@ -94,8 +94,8 @@ model-relink:
 model-others:
 	go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./model/... $(if $(LARGE),-large)
 
-power-cut: ## Cut the power under the local store and a volume, on loop devices (5 minutes; needs root and e2fsprogs)
-	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume
+power-cut: ## Cut the power under the local store, a volume and the Raft engine, on loop devices (5 minutes; needs root and e2fsprogs)
+	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume ./internal/engine/raft
 
 conformance: ## Run the store's conformance suite against each [[store]] of CONFIG=FILE, without the checks that match SKIP
 	@test -f "$(CONFIG)" || { echo "give CONFIG=FILE; docs/stores.md has an example"; exit 2; }

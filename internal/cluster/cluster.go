@@ -128,6 +128,7 @@ type Replica struct {
 	BelowFloor bool `json:",omitempty"`
 	// Refill is its floor when it last started with a log that had been emptied and
 	// had not caught up since, or zero. Unlike BelowFloor, this outlasts a restart.
+	// It is beyond every log while the replica does not know how many writes it has lost.
 	Refill Position `json:",omitzero"`
 	// Marked says that it is at the gate, and that its mark shows it to have forgotten nothing.
 	Marked bool `json:",omitempty"`

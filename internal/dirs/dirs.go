@@ -40,6 +40,10 @@ func Sync(path string) error {
 
 // WriteFile replaces a file durably and in one step. Only its owner can read a new one.
 func WriteFile(path string, data []byte) error {
+	old, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		defer old.Close() // see Remove
+	}
 	dir := filepath.Dir(path)
 	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err
@@ -72,4 +76,20 @@ func Make(dir string) error {
 		return err
 	}
 	return Sync(filepath.Dir(dir))
+}
+
+// Remove deletes a file durably, and keeps it open until then. On a file system with no
+// journal, a power cut could otherwise bring the name back, and have it lead to another
+// file that has been given the same inode. It could also bring the inode back with blocks
+// that another file has taken, and fsck may then delete that other file.
+func Remove(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return errors.Join(Sync(filepath.Dir(path)), file.Sync())
 }

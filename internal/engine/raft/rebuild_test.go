@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/internal/cluster"
@@ -235,4 +239,33 @@ func TestARebuildWaitsForRoom(t *testing.T) {
 	}
 	n.free.Store(1000)
 	n.awaitRow("last", "v")
+}
+
+// Raft asks for a second rebuild when its leader is elected again.
+func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.start(c.nodes...)
+	r := c.write(0, "k", "v").engine.Load().running(0)
+	var offers atomic.Int32
+	finish := make(chan struct{})
+	follower := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		offers.Add(1)
+		<-finish
+	}))
+	defer follower.Close()
+	defer close(finish)
+	for range 10 {
+		r.drive(func() { r.beginRebuild(follower.URL, &pb.Message{To: new(r.id + 1)}) })
+		time.Sleep(tick / 2)
+	}
+	c.eventually(func() error {
+		if offers.Load() == 0 {
+			return errors.New("the rebuild has not been offered")
+		}
+		return nil
+	})
+	if offers.Load() > 1 {
+		t.Errorf("the rebuild was offered %d times at once", offers.Load())
+	}
 }

@@ -153,25 +153,41 @@ func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	l.mu.Lock()
 	latest := l.roll
 	end := l.recent.end()
+	var r record
+	if applied > l.state.Commit {
+		r = l.fromRows(term, applied)
+	}
 	l.mu.Unlock()
 	latest.commit(end.Index)
 	if latest.members.Voters[l.opts.ID] == "" {
 		return errors.New("this replica's log ends before it became a voter")
 	}
-	// Entries at or below applied would be skipped, so those are left empty.
-	var entries []*pb.Entry
-	for at := end.Index + 1; at <= max(applied, end.Index+1); at++ {
-		entries = append(entries, &pb.Entry{Term: new(term), Index: new(at)})
-	}
+	last := max(applied, end.Index) + 1
+	r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: new(last)})
 	for _, list := range []map[uint64]string{latest.members.Voters, latest.members.Learners} {
 		for id, url := range list {
 			if keep.At(url) != id {
-				index := entries[len(entries)-1].GetIndex() + 1
-				entries = append(entries, decree(term, index, cluster.Change{Action: cluster.Remove, ID: id}))
+				last++
+				r.entries = append(r.entries, decree(term, last, cluster.Change{Action: cluster.Remove, ID: id}))
 			}
 		}
 	}
-	err := l.saveOwn(State{Term: term, Commit: entries[len(entries)-1].GetIndex()}, entries)
+	r.state = State{Term: term, Commit: last}
+	err := l.saveRecord(r)
 	l.opts.Learn(l.Members()) // the era is new even if the list is not
 	return err
+}
+
+// fromRows returns a record that begins the log anew at the rows, in a new term, and
+// keeps the entries after them. A replica applies what others have synced, so after a
+// crash its rows can hold entries that its log lacks, or that had replaced the log's.
+// The other replicas must then be sent the rows, and not the log. The caller holds mu.
+func (l *Log) fromRows(term, applied uint64) record {
+	atRows := l.roll
+	atRows.commit(applied)
+	r := record{base: &base{cluster.Position{Term: term, Index: applied}, atRows.members}}
+	for _, entry := range l.recent.from(min(applied, l.recent.end().Index) + 1) {
+		r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: entry.Index, Type: entry.Type, Data: entry.GetData()})
+	}
+	return r
 }

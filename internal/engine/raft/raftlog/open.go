@@ -39,6 +39,10 @@ func Open(opts Options) (*Log, error) {
 		return nil, fmt.Errorf("the log ends at %+v, which contradicts its state %+v", end, l.state)
 	}
 	l.durable = promise{l.end(), l.promised()}
+	if _, whole := l.Recall(); l.stream.Separated() && !whole {
+		opts.Log.Warn("the node's write-ahead log is not the one that had this replica's last writes, so they may be lost")
+		l.refill = unknownFloor
+	}
 	opts.Learn(l.Members())
 	return l, nil
 }

@@ -226,18 +226,17 @@ func (l *Log) Durable() uint64 {
 
 // saveOwn writes on the replica's own behalf while Raft does not run, and waits for the disk.
 func (l *Log) saveOwn(state State, entries []*pb.Entry) error {
+	return l.saveRecord(record{state: state, entries: entries})
+}
+
+func (l *Log) saveRecord(r record) error {
 	if !l.begun {
-		var last wal.Segment
-		if len(l.segments) > 0 {
-			last = l.segments[len(l.segments)-1].Segment
-		}
-		if err := l.stream.Begin(last); err != nil {
+		if err := l.begin(); err != nil {
 			return err
 		}
-		l.begun = true
 	}
 	l.mu.Lock()
-	err := l.append(record{state: state, entries: entries}, true)
+	err := l.append(r, true)
 	end := l.end()
 	l.mu.Unlock()
 	for err == nil && l.Durable() < end {
@@ -247,6 +246,23 @@ func (l *Log) saveOwn(state State, entries []*pb.Entry) error {
 			err = l.opts.Fuse.Err()
 		}
 	}
+	return err
+}
+
+// begin comes before the first write.
+func (l *Log) begin() error {
+	if l.Status().Refill == unknownFloor {
+		// The stream is about to forget that it was separated from its last writes.
+		if err := l.setRefill(unknownFloor); err != nil {
+			return err
+		}
+	}
+	var last wal.Segment
+	if len(l.segments) > 0 {
+		last = l.segments[len(l.segments)-1].Segment
+	}
+	err := l.stream.Begin(last)
+	l.begun = err == nil
 	return err
 }
 

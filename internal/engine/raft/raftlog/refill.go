@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -16,6 +17,10 @@ import (
 // however often it restarts. The file stays afterwards, so that nothing has to be
 // written at the moment when the log gets there.
 const refillFile = "refill"
+
+// unknownFloor stands for the floor of a log that may have lost any number of its last
+// writes, until it has a pass. No log reaches it, so the replica counts as no copy.
+var unknownFloor = cluster.Position{Term: math.MaxUint64, Index: math.MaxUint64}
 
 func readRefill(dir string) (floor cluster.Position, err error) {
 	data, err := os.ReadFile(filepath.Join(dir, refillFile))

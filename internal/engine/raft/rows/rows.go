@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
@@ -270,10 +271,18 @@ func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil 
 func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.fuse.Fence()
 	f, err := fs.FS.Create(name, category)
-	if err == nil && filepath.Ext(name) == ".sst" {
-		f = fs.pacer.File(f)
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	if filepath.Ext(name) == ".sst" {
+		return fs.pacer.File(f), nil
+	}
+	// For an empty file, such as the one that names its manifest, Pebble syncs only the
+	// directory. On a file system with no journal, a power cut would then cost all rows.
+	if err := f.Sync(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 func (fs fencedFS) Link(from, to string) error {
@@ -283,5 +292,5 @@ func (fs fencedFS) Link(from, to string) error {
 
 func (fs fencedFS) Remove(name string) error {
 	fs.fuse.Fence()
-	return fs.FS.Remove(name)
+	return dirs.Remove(name)
 }

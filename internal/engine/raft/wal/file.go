@@ -14,7 +14,16 @@ import (
 	"github.com/tidemark/tidemark/internal/dirs"
 )
 
-const fileName = "%016x.wal"
+// The log's directory holds:
+//
+//	5e21….wal      a file of batches, named after its salt
+//	expect-5e21…   an empty file, which shows it if that one has been lost
+//	run-5f0c….wal  an empty file for each run of a stream whose chunks the log keeps
+const (
+	fileName     = "%016x.wal"
+	expectedName = "expect-%016x"
+	keptRunName  = "run-%016x.wal"
+)
 
 // A file is one file of the write-ahead log, in one use.
 type file struct {
@@ -26,6 +35,27 @@ type file struct {
 }
 
 func (w *WAL) path(f *file) string { return filepath.Join(w.opts.Dir, fmt.Sprintf(fileName, f.salt)) }
+
+func (w *WAL) expectedPath(salt uint64) string {
+	return filepath.Join(w.opts.Dir, fmt.Sprintf(expectedName, salt))
+}
+
+// expect makes a file's name durable, and then notes that the file must be there.
+func (w *WAL) expect(f *file) error {
+	if err := dirs.Sync(w.opts.Dir); err != nil {
+		return err
+	}
+	return dirs.WriteFile(w.expectedPath(f.salt), nil)
+}
+
+func (w *WAL) keptRunPath(run uint64) string {
+	return filepath.Join(w.opts.Dir, fmt.Sprintf(keptRunName, run))
+}
+
+// dropRun must come before the removal of the files that have the run's chunks.
+func (w *WAL) dropRun(run uint64) {
+	w.removePath(w.keptRunPath(run))
+}
 
 func newFile() *file { return &file{salt: rand.Uint64(), users: map[*Stream]bool{}} }
 
@@ -54,7 +84,7 @@ func (w *WAL) nextFile() (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := dirs.Sync(w.opts.Dir); err != nil {
+	if err := w.expect(f); err != nil {
 		w.remove(f)
 		return nil, err
 	}
@@ -70,23 +100,29 @@ func (w *WAL) recycle(old *file) {
 	}
 	f := newFile()
 	f.handle = old.handle
+	w.removePath(w.expectedPath(old.salt))
 	if err := os.Rename(w.path(old), w.path(f)); err != nil {
 		w.remove(old)
 		return
 	}
-	if err := dirs.Sync(w.opts.Dir); err != nil {
+	if err := w.expect(f); err != nil {
 		w.remove(f)
 		return
 	}
 	w.spare <- f
 }
 
-// remove need not be durable. A file that comes back has only bytes that its streams have too.
 func (w *WAL) remove(f *file) {
 	if f.handle != nil {
 		f.handle.Close() // all that matters has been synced
 	}
-	err := os.Remove(w.path(f))
+	w.removePath(w.expectedPath(f.salt))
+	w.removePath(w.path(f))
+}
+
+// removePath may fail. A file that is left has only bytes that its streams have too.
+func (w *WAL) removePath(path string) {
+	err := dirs.Remove(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		w.opts.Log.Warn("cannot remove a file of the write-ahead log", "error", err)
 	}
@@ -95,6 +131,10 @@ func (w *WAL) remove(f *file) {
 // recover hands each chunk on disk to the stream whose run wrote it. Those streams
 // keep them in memory, and write them out when their directories are opened.
 func (w *WAL) recover() error {
+	keptRuns, err := w.keptRuns()
+	if err != nil {
+		return err
+	}
 	runs := map[uint64][]*Stream{} // a directory may be a copy of another
 	for _, dir := range w.opts.Streams {
 		s := w.newStream(dir, Hooks{})
@@ -105,8 +145,15 @@ func (w *WAL) recover() error {
 			s.damage = err
 		}
 		if s.run != 0 || err != nil {
+			s.separated = !slices.Contains(keptRuns, s.run)
 			w.streams[dir] = s
 			runs[s.run] = append(runs[s.run], s)
+		}
+	}
+	for _, run := range keptRuns {
+		// It may belong to a stream whose run cannot be read just now.
+		if len(runs[run]) == 0 && len(runs[0]) == 0 {
+			w.dropRun(run)
 		}
 	}
 	batches, unreadableBefore, err := w.readFiles(runs)
@@ -136,6 +183,29 @@ func (w *WAL) recover() error {
 		}
 	}
 	return nil
+}
+
+// keptRuns returns the runs of which the log has every chunk that their streams may lack.
+// If a file has been lost, there is none.
+func (w *WAL) keptRuns() ([]uint64, error) {
+	runs, runsErr := numberedFiles(w.opts.Dir, keptRunName)
+	salts, saltsErr := numberedFiles(w.opts.Dir, fileName)
+	expected, expectedErr := numberedFiles(w.opts.Dir, expectedName)
+	if err := errors.Join(runsErr, saltsErr, expectedErr); err != nil {
+		return nil, err
+	}
+	for _, salt := range expected {
+		if slices.Contains(salts, salt) {
+			continue
+		}
+		w.opts.Log.Warn("a file of the write-ahead log is missing", "file", fmt.Sprintf(fileName, salt))
+		for _, run := range runs {
+			w.dropRun(run)
+		}
+		runs = nil
+		w.removePath(w.expectedPath(salt))
+	}
+	return runs, nil
 }
 
 // readFiles returns all batches in order, and keeps the files that a stream needs.

@@ -23,6 +23,9 @@ import (
 // The run's number is random, and every chunk in the write-ahead log carries it. So
 // those chunks are never written into a directory that has been emptied, or replaced
 // by a copy from another time.
+//
+// The write-ahead log's own directory has an empty file for each run that it keeps. A
+// run without one has been separated from its last writes.
 const (
 	segmentName = "%016x.log"
 	runName     = "run-%016x"
@@ -57,6 +60,8 @@ type Stream struct {
 	open   map[uint64]*os.File // the segments that have been written since their last sync
 	copied int                 // how many of unsynced have been written to those
 	damage error               // why unsynced is incomplete
+
+	separated bool // see Separated
 }
 
 // A Segment is the part of a stream from one position up to another.
@@ -75,6 +80,11 @@ func (w *WAL) OpenStream(dir string, hooks Hooks) (*Stream, []Segment, error) {
 		}
 	}
 	s := w.newStream(dir, hooks)
+	runs, err := numberedFiles(dir, runName)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.separated = len(runs) > 0
 	segments, err := s.segments()
 	if err != nil {
 		return nil, nil, err
@@ -85,6 +95,11 @@ func (w *WAL) OpenStream(dir string, hooks Hooks) (*Stream, []Segment, error) {
 	}
 	return s, segments, nil
 }
+
+// Separated reports whether the directory was found with a run that the write-ahead log
+// could not complete, because the one had been deleted or the other moved or copied. The
+// stream may then lack its last writes. Begin removes the evidence.
+func (s *Stream) Separated() bool { return s.separated }
 
 func (s *Stream) path(format string, number uint64) string {
 	return filepath.Join(s.dir, fmt.Sprintf(format, number))
@@ -132,17 +147,21 @@ func (s *Stream) Begin(last Segment) error {
 	// The directory may be a copy that was taken during a run.
 	stale, err := numberedFiles(s.dir, runName)
 	for _, other := range stale {
-		err = errors.Join(err, os.Remove(s.path(runName, other)))
+		err = errors.Join(err, dirs.Remove(s.path(runName, other)))
 	}
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(s.path(runName, run), nil, 0o600); err != nil {
+	if err := dirs.Make(s.wal.opts.Dir); err != nil {
 		return err
 	}
-	if err := dirs.Sync(s.dir); err != nil {
+	if err := dirs.WriteFile(s.wal.keptRunPath(run), nil); err != nil {
 		return err
 	}
+	if err := dirs.WriteFile(s.path(runName, run), nil); err != nil {
+		return err
+	}
+	s.separated = false
 	s.mu.Lock()
 	s.run = run
 	s.segment = last.Start
@@ -159,7 +178,7 @@ func (s *Stream) cutOff(last Segment) error {
 		return nil
 	}
 	if s.segment != last.Start {
-		return os.Remove(s.path(segmentName, s.segment))
+		return dirs.Remove(s.path(segmentName, s.segment))
 	}
 	f, err := os.OpenFile(s.path(segmentName, last.Start), os.O_WRONLY, 0)
 	if err != nil {
@@ -280,8 +299,8 @@ func (s *Stream) writeChunks(chunks []chunk) error {
 	return nil
 }
 
-// openSegment makes a new segment's name durable at once, so that after a crash
-// no segment is missing before one that exists.
+// openSegment makes a new segment and its name durable at once, so that after a
+// crash no segment is missing before one that exists.
 func (s *Stream) openSegment(start uint64) (*os.File, error) {
 	if f := s.open[start]; f != nil {
 		return f, nil
@@ -296,7 +315,7 @@ func (s *Stream) openSegment(start uint64) (*os.File, error) {
 	}
 	s.open[start] = f
 	if missing {
-		return f, dirs.Sync(s.dir)
+		return f, errors.Join(f.Sync(), dirs.Sync(s.dir))
 	}
 	return f, nil
 }
@@ -339,7 +358,7 @@ func (s *Stream) DropBefore(start uint64) error {
 		if old >= start {
 			break
 		}
-		if err := os.Remove(s.path(segmentName, old)); err != nil {
+		if err := dirs.Remove(s.path(segmentName, old)); err != nil {
 			return err
 		}
 	}
@@ -393,8 +412,8 @@ func (s *Stream) finish(chunks []chunk) error {
 	if err := errors.Join(err, s.syncSegments()); err != nil {
 		return err
 	}
-	if err := os.Remove(s.path(runName, run)); err != nil {
-		return err
+	if s.separated {
+		return nil // the run's file stays, for OpenStream to find
 	}
-	return dirs.Sync(s.dir)
+	return dirs.Remove(s.path(runName, run))
 }

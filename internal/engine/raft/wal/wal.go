@@ -268,6 +268,7 @@ func (w *WAL) needed(f *file) bool {
 
 // release forgets a stream, and removes the files that were kept only for it.
 func (w *WAL) release(s *Stream) {
+	w.dropRun(s.run)
 	var unneeded []*file
 	w.mu.Lock()
 	if w.streams[s.dir] == s {

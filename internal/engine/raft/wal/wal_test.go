@@ -46,8 +46,11 @@ func start(t *testing.T, root string, fileBytes int64) *node {
 
 func (n *node) dir(stream int) string { return filepath.Join(n.root, fmt.Sprint("stream", stream)) }
 
-func (n *node) files() []string {
-	paths, err := filepath.Glob(filepath.Join(n.root, "wal", "*"))
+// files returns those that have batches.
+func (n *node) files() []string { return n.glob("[0-9a-f]*.wal") }
+
+func (n *node) glob(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(n.root, "wal", pattern))
 	must(n.T, err)
 	return paths
 }
@@ -183,7 +186,7 @@ func TestTheLogStaysSmallAndIsEmptyAfterACleanStop(t *testing.T) {
 	}
 	must(t, errors.Join(idle.Close(), busy.Close()))
 	n.Close()
-	if files := n.files(); len(files) > 0 {
+	if files := n.glob("*"); len(files) > 0 {
 		t.Errorf("%v are left", files)
 	}
 	n = start(t, n.root, 0)
@@ -359,4 +362,25 @@ func TestSavingComesBeforeTheWriteAndSavedAfterIt(t *testing.T) {
 	if before.Load() || !after.Load() {
 		t.Errorf("the bytes were in the log at Saving: %v, and at Saved: %v", before.Load(), after.Load())
 	}
+}
+
+func TestACrashedStreamIsRepairedOnceTheDiskHasRoom(t *testing.T) {
+	n := start(t, t.TempDir(), 0)
+	defer n.Close()
+	w := n.mustOpen(0)
+	must(t, w.write(strings.Repeat("x", 3*blockSize), false))
+	root := n.powerCut(w)
+	var limit syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: blockSize, Max: limit.Max}))
+	full := start(t, root, 0)
+	_, err := full.open(0)
+	full.Close()
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	if !errors.Is(err, syscall.EFBIG) {
+		t.Fatalf("the repair gave %v", err)
+	}
+	n = start(t, root, 0)
+	defer n.Close()
+	n.want(0, string(w.data))
 }

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+)
+
+// The end-to-end test cannot hold a busy machine to these bounds, so this one has a clock of its own.
+func TestASessionIsReplacedAtHalfItsLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const life = 10 * time.Minute
+		var fetches atomic.Int32
+		cache := &credentialCache{
+			clockOffset: func() time.Duration { return 0 },
+			fetch: func(context.Context) (aws.Credentials, error) {
+				fetches.Add(1)
+				return aws.Credentials{CanExpire: true, Expires: time.Now().Add(life)}, nil
+			},
+		}
+		for range 5 * life / time.Second {
+			if left := cache.session().Left; left < life/2-time.Second {
+				t.Fatalf("only %v is left of the session", left)
+			}
+			time.Sleep(time.Second)
+		}
+		synctest.Wait()
+		if fetches.Load() > 10 {
+			t.Errorf("it fetched %d sessions in the life of five", fetches.Load())
+		}
+	})
+}
