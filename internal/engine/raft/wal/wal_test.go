@@ -314,8 +314,10 @@ func TestAStreamThatCannotBeSyncedLosesNothingAndStopsNoOther(t *testing.T) {
 	n.want(0, "kept")
 }
 
-// A limit on the size of files stands in for the full disk. It holds for the
-// whole process, so no test here may run in parallel.
+// A limit on the size of files stands in for the full disk. It holds for the whole process,
+// so no test here may run in parallel, and it must leave room for the log that go test keeps.
+const sizeLimit = 8 << 20
+
 func TestAFailedWriteIsNotSavedAndLeavesNoDamage(t *testing.T) {
 	n := start(t, t.TempDir(), 0)
 	defer n.Close()
@@ -324,8 +326,8 @@ func TestAFailedWriteIsNotSavedAndLeavesNoDamage(t *testing.T) {
 	must(t, unlucky.write("saved", false))
 	var limit syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 2 * blockSize, Max: limit.Max}))
-	err := unlucky.write(strings.Repeat("x", 2*blockSize), false)
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: sizeLimit, Max: limit.Max}))
+	err := unlucky.write(strings.Repeat("x", sizeLimit), false)
 	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
 	if !errors.Is(err, ErrWrite) {
 		t.Fatalf("the write gave %v", err)
@@ -368,11 +370,11 @@ func TestACrashedStreamIsRepairedOnceTheDiskHasRoom(t *testing.T) {
 	n := start(t, t.TempDir(), 0)
 	defer n.Close()
 	w := n.mustOpen(0)
-	must(t, w.write(strings.Repeat("x", 3*blockSize), false))
+	must(t, w.write(strings.Repeat("x", sizeLimit+blockSize), false))
 	root := n.powerCut(w)
 	var limit syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: blockSize, Max: limit.Max}))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: sizeLimit, Max: limit.Max}))
 	full := start(t, root, 0)
 	_, err := full.open(0)
 	full.Close()
