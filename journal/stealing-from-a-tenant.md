@@ -62,6 +62,10 @@ A page now ends after 512 KiB of labels. And the shard, which is where the work 
 then makes that tenant wait four times as long. A limit on the first node would have grown with the number of nodes. The price is that a
 tenant's long listing, or dry run of retention, takes up to five times as long. Admins and the cluster's own retention do not wait.
 
+The next attack found the same fault in `ListHolds`, whose pages could have 5 MB of terms, to be written as JSON by the first node. At a load
+average of 40, the flood `holds` raised the p99 from 5 ms to 220 and 116. Those pages end early too, and every listing now rests on the first
+node as well. The p99 was then 6 ms. A flood of 4,000 TLS handshakes a second, which nothing limits, raised it to 14 ms.
+
 ## What remains
 
 Holds have no limit. With `go run ./lab/flood -floods terms`, one host made 3,949 holds a second, each with 5 KB of terms, and none

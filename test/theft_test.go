@@ -31,6 +31,7 @@ func TestTheft(t *testing.T) {
 		"a proof with a short deadline": proofWithAShortDeadline,
 		"names in page tokens":          namesInPageTokens,
 		"pages of large labels":         pagesOfLargeLabels,
+		"pages of large terms":          pagesOfLargeTerms,
 	} {
 		t.Run(name, func(t *testing.T) { run(enter(t, cluster)) })
 	}
@@ -133,6 +134,41 @@ func pagesOfLargeLabels(w *world) {
 	}
 	if len(listed) != snapshots || len(slices.Compact(listed)) != snapshots {
 		w.Errorf("the pages have %q, want %d different snapshots", listed, snapshots)
+	}
+}
+
+func pagesOfLargeTerms(w *world) {
+	const holds = 300
+	mallory := w.newTenant()
+	stolen := w.newMachine()
+	hold, _ := w.schedule(mallory, stolen, w.publishAs(mallory), func(g *client.Grant) {
+		g.Labels = map[string]string{}
+		for i := range 5 {
+			g.Labels[strconv.Itoa(i)] = strings.Repeat("x", 1024)
+		}
+	})
+	for range holds - 1 {
+		ask(w, stolen.sdk.Raw().Pin, &api.PinRequest{
+			Token: token(), Holder: stolen.Host.ID(), Target: &api.PinRequest_Layer{Layer: hold.Head()}, CitedHolds: []string{hold.ID()},
+		})
+	}
+	req := &api.ListHoldsRequest{Holder: stolen.Host.ID(), PageSize: 1000}
+	var listed []string
+	for {
+		page := ask(w, stolen.sdk.Raw().ListHolds, req)
+		if size := proto.Size(page); size > 1<<20 {
+			w.Fatalf("a page has %d bytes", size)
+		}
+		for _, h := range page.Holds {
+			listed = append(listed, h.Id)
+		}
+		if page.NextPageToken == "" {
+			break
+		}
+		req.PageToken = page.NextPageToken
+	}
+	if len(listed) != holds || len(slices.Compact(listed)) != holds {
+		w.Errorf("the pages have %d holds, want %d different ones", len(listed), holds)
 	}
 }
 

@@ -165,7 +165,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		v, listing, err := g.admitRequest(req, who)
-		defer listing.End()
+		defer listing.EndWithRest()
 		if err == nil {
 			err = g.allowRequest(who, req)
 		}

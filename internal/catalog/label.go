@@ -14,7 +14,7 @@ type Query struct {
 	Limit     int
 }
 
-// maxPageBytes bounds the labels that a page reads. A thousand snapshots can have 40 MB of them,
+// maxPageBytes bounds the labels or the terms that a page reads. A thousand snapshots can have 40 MB of them,
 // and one tenant's listings would then take the nodes' memory and CPU from the others.
 const maxPageBytes = 512 << 10
 

@@ -160,3 +160,22 @@ func (v *View) Holds(holder uint32, after uint64, limit int) []Hold {
 	})
 	return found
 }
+
+// PageOfHolds is Holds for a caller's listing. It ends early if the holds have large terms.
+func (v *View) PageOfHolds(holder uint32, after uint64, limit int) (page []Hold, more bool) {
+	const step = 32
+	termBytes := 0
+	for len(page) < limit && termBytes < maxPageBytes {
+		wanted := min(step, limit-len(page))
+		holds := v.Holds(holder, after, wanted)
+		page = append(page, holds...)
+		if len(holds) < wanted {
+			return page, false
+		}
+		for _, h := range holds {
+			termBytes += len(h.Terms)
+			after = h.ID.Serial
+		}
+	}
+	return page, len(v.Holds(holder, after, 1)) > 0
+}

@@ -122,6 +122,18 @@ func (t *Turn) EndAfter(d time.Duration) {
 	}
 }
 
+// EndWithRest is End for a call that may have kept a core busy. It keeps its places for four times
+// as long as it has had them, so that each place gets at most a fifth of a core.
+func (t *Turn) EndWithRest() {
+	const (
+		restFactor  = 4
+		longestRest = time.Second // a call that has waited for long has not used a core
+	)
+	if t != nil {
+		t.EndAfter(min(restFactor*time.Since(t.began), longestRest))
+	}
+}
+
 func (t *Turn) free() {
 	alreadyFreed := t.freed.Swap(true)
 	if !alreadyFreed {

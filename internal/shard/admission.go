@@ -115,19 +115,13 @@ func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []c
 	return verdicts, err
 }
 
-// listInTurn reads a page of a listing. That can keep a core busy for many milliseconds, so the
-// share's next page must wait four times as long, and gets at most a fifth of a core.
+// listInTurn reads a page of a listing. That can keep a core busy for many milliseconds, so the share's next page must wait.
 func (a Admission) listInTurn(ctx context.Context, share string, read func()) error {
-	const (
-		restFactor  = 4
-		longestRest = time.Second // a read that has waited for the disk has not used a core
-	)
 	turn, err := a.listing.Enter(ctx, share, 1)
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	defer func() { turn.EndAfter(min(restFactor*time.Since(began), longestRest)) }()
+	defer turn.EndWithRest()
 	read()
 	return nil
 }

@@ -119,9 +119,9 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 		return nil, cmp.Or[error](err, catalog.UnknownHolder)
 	}
 	view, reply := s.Arbiter.Committed(), &api.ListHoldsResponse{}
-	holds := view.Holds(holder.Number, after.Serial, size+1)
-	if len(holds) > size {
-		holds, reply.NextPageToken = holds[:size], holds[size-1].ID.String()
+	holds, more := view.PageOfHolds(holder.Number, after.Serial, size)
+	if more {
+		reply.NextPageToken = holds[len(holds)-1].ID.String()
 	}
 	for _, h := range holds {
 		reply.Holds = append(reply.Holds, holdReply(h, req.Holder))

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -22,6 +23,7 @@ import (
 type attacker struct {
 	machine
 	stage
+	node  string
 	hold  *client.Hold
 	draft *client.Draft
 	trunk *trunk.Client
@@ -40,22 +42,24 @@ type flood struct {
 }
 
 var floods = map[string]flood{
-	"none":      {},
-	"pins":      {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
-	"json":      {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
-	"adds":      {1, 500, attacker.addMany},
-	"seals":     {1, 500, attacker.sealMissing},
-	"refused":   {1, 2000, attacker.delete},
-	"ungranted": {1, 2000, attacker.pinWithNoGrant},
-	"topology":  {1, 2000, attacker.topology},
-	"listings":  {1, 100, attacker.list},
-	"names":     {1, 100, attacker.listNames},
-	"pages":     {1, 100, attacker.listLargePages},
-	"plans":     {1, 20, attacker.plan},
-	"labels":    {1, 200, attacker.publishLargeLabels},
-	"terms":     {1, 500, attacker.keepLargeTerms},
-	"rules":     {1, 100, attacker.setRule},
-	"tenant":    {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+	"none":       {},
+	"pins":       {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+	"json":       {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
+	"adds":       {1, 500, attacker.addMany},
+	"seals":      {1, 500, attacker.sealMissing},
+	"refused":    {1, 2000, attacker.delete},
+	"ungranted":  {1, 2000, attacker.pinWithNoGrant},
+	"topology":   {1, 2000, attacker.topology},
+	"listings":   {1, 100, attacker.list},
+	"names":      {1, 100, attacker.listNames},
+	"pages":      {1, 100, attacker.listLargePages},
+	"plans":      {1, 20, attacker.plan},
+	"holds":      {1, 100, attacker.listLargeHolds},
+	"handshakes": {1, 50, attacker.shakeHands},
+	"labels":     {1, 200, attacker.publishLargeLabels},
+	"terms":      {1, 500, attacker.keepLargeTerms},
+	"rules":      {1, 100, attacker.setRule},
+	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
 }
 
 // pin asks for the largest reply, with a URL for each layer.
@@ -149,6 +153,27 @@ func (a attacker) keepLargeTerms(ctx context.Context) error {
 	return err
 }
 
+// listLargeHolds makes more such holds, and lists them.
+func (a attacker) listLargeHolds(ctx context.Context) error {
+	for range 8 {
+		if err := a.keepLargeTerms(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := a.json.ListHolds(ctx, &api.ListHoldsRequest{Holder: a.ID(), PageSize: 1000})
+	return err
+}
+
+// shakeHands needs no credential.
+func (a attacker) shakeHands(ctx context.Context) error {
+	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}
+	conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(a.node, "https://"))
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
 func (a attacker) setRule(ctx context.Context) error {
 	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
 	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: a.Namespace, Rule: rule})
@@ -196,7 +221,7 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	var attackers []attacker
 	for _, url := range s.Nodes {
 		a := attacker{
-			machine: m, stage: s, hold: hold, draft: draft, trunk: trunk.NewClient(url, asHost),
+			machine: m, stage: s, node: url, hold: hold, draft: draft, trunk: trunk.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
 			user: api.NewRepositoryServiceClient(asUser, url), rules: api.NewTenantServiceClient(asUser, url), large: large,
 		}

@@ -31,7 +31,7 @@ var (
 	binary    = flag.String("binary", "bin/tidemark", "the nodes' program")
 	nodeCores = flag.String("node-cores", "2", "GOMAXPROCS for each node")
 	duration  = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
-	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,names,pages,plans,labels,terms,rules,tenant,none", "the floods to run")
+	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,names,pages,plans,labels,terms,holds,handshakes,rules,tenant,none", "the floods to run")
 	ownHost   = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
 	child     = flag.String("child", "", "run this flood, on the stage that is on standard input")
 )
