@@ -1224,7 +1224,6 @@ type SettleShardResponse struct {
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
 	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
 	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
-	Confirmed     bool                   `protobuf:"varint,50,opt,name=confirmed,proto3" json:"confirmed,omitempty"`              // for `repeat_pins_on`, as in Ownership; if not, no pin was repeated
 	Broken        []*Link                `protobuf:"bytes,51,rep,name=broken,proto3" json:"broken,omitempty"`                     // the links of that page whose parents are not whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1307,13 +1306,6 @@ func (x *SettleShardResponse) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
-}
-
-func (x *SettleShardResponse) GetConfirmed() bool {
-	if x != nil {
-		return x.Confirmed
-	}
-	return false
 }
 
 func (x *SettleShardResponse) GetBroken() []*Link {
@@ -3505,7 +3497,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
 	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12)\n" +
 	"\x0erepeat_pins_on\x18\x06 \x01(\rH\x00R\frepeatPinsOn\x88\x01\x01B\x11\n" +
-	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\xb1\x02\n" +
+	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\x93\x02\n" +
 	"\x13SettleShardResponse\x12\x1c\n" +
 	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
@@ -3513,8 +3505,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12\x1c\n" +
-	"\tconfirmed\x182 \x01(\bR\tconfirmed\x12)\n" +
+	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12)\n" +
 	"\x06broken\x183 \x03(\v2\x11.tidemark.v1.LinkR\x06brokenJ\x04\b\x03\x10\x04J\x04\b\n" +
 	"\x10\v\"d\n" +
 	"\x04Link\x12\x14\n" +

@@ -39,6 +39,14 @@ But each shard sends and answers only 179 of them with 180 shards, once for each
 - The answers are no longer of one moment. A shard whose record becomes foreign after it has answered does not hold back the one that asked. To lose a record that way, the original's
   shard must be down, and its other shards must have been down or cut off for the copy's whole wait. Then the copy could win before, too.
 
+## Two calls after all
+
+The first of those costs failed the audit's `TestStatus`. A store that died within 30 s of a cold start kept the shard from ever being confirmed, and so from searching.
+Garbage then stayed uncondemned for as long as the store was away, and `why` could not say that the store was the reason.
+
+So the question and the search are two calls again. The search goes round the shards as soon as they serve, and the question goes round after the 30 s.
+Both commit their progress in the same cursor. That doubles the calls, to 358 for each of 180 shards. The times below are from before this change.
+
 ## A false alarm
 
 A shard said that it "has lost commits" whenever another shard had a link to it whose parent was not whole. But a forced shard gets back links that it had released, and their parents are

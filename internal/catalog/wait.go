@@ -22,7 +22,8 @@ type Wait struct {
 	Poll      Poll
 }
 
-// A Poll asks the other shards one after another.
+// A Poll asks the other shards one after another. It goes round once for the search
+// for lost commits, if one is due, and then once for their confirmations.
 type Poll struct {
 	Shard  uint32 // that is to be asked next
 	Page   string // of that shard's links, in a search
@@ -68,9 +69,9 @@ func (tx *Tx) NoteListing(unissued uint64, found bool) {
 	}
 }
 
-// AdvancePoll takes the answer of a shard that is confirmed. asked is the ownership as it
-// was before the question, nextPage is empty once that shard has repeated all its pins,
-// and shards is the length of its list.
+// AdvancePoll takes the answer of a shard that has repeated pins, or is confirmed. asked is
+// the ownership as it was before the question, nextPage is empty unless that shard has more
+// pins to repeat, and shards is the length of its list.
 func (tx *Tx) AdvancePoll(asked Ownership, nextPage []byte, shards uint32) {
 	o := &tx.State.Ownership
 	poll := &o.Wait.Poll
@@ -85,5 +86,6 @@ func (tx *Tx) AdvancePoll(asked Ownership, nextPage []byte, shards uint32) {
 	poll.Done = poll.Shard >= max(poll.Shards, 1)
 	if poll.Done && o.MustSearch() {
 		o.endSearch()
+		*poll = Poll{Shards: poll.Shards}
 	}
 }

@@ -13,11 +13,7 @@ import (
 
 // poll asks each other shard, once, whether it is confirmed (catalog/wait.go). It stays
 // with a shard until that says so, because one that does not answer may be the one that would not.
-//
-// After a cold start it also searches for traces of lost commits. Old disks that lack only
-// the commits since the last record win that record, and would then delete what those
-// commits keep (I15). A lost layer shows in the bucket. A lost link shows on its own shard,
-// which repeats its pin as it answers, and so gets its hold back if the parent is still there.
+// After a cold start, the search comes first.
 func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 	view := o.Arbiter.Committed()
 	state := view.State()
@@ -30,35 +26,46 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 		return time.Hour, nil // the next wait has an epoch of its own
 	case own.MustSearch() && state.Serving() != nil:
 		return soon, nil
-	case own.MustSearch() && own.Unissued != 0:
-		return 0, o.listBucket(ctx, own.Unissued)
+	case own.MustSearch():
+		return 0, o.search(ctx, own)
 	case !own.Confirmed() || own.Wait.Poll.Done:
 		return soon, nil
 	}
-	answer, err := o.askShard(ctx, own)
+	answer := &api.Ownership{Confirmed: true}
+	var err error
+	if next := own.Wait.Poll.Shard; next != uint32(o.Shard) {
+		answer, err = o.Peers.GetOwnership(ctx, &api.GetOwnershipRequest{Shard: next})
+	}
 	if err != nil || !answer.Confirmed {
 		return soon, err
 	}
-	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+	return 0, o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.AdvancePoll(own, nil, answer.Shards) })
+}
+
+// search takes one step in looking for traces of lost commits. Old disks that lack only
+// the commits since the last record win that record, and would then delete what those
+// commits keep (I15). A lost layer shows in the bucket. A lost link shows on its own shard,
+// which repeats its pin, and so gets its hold back if the parent is still there.
+//
+// It runs during the wait and not after it, because nothing is condemned until it ends.
+func (o *Owner) search(ctx context.Context, own catalog.Ownership) error {
+	if own.Unissued != 0 {
+		return o.listBucket(ctx, own.Unissued)
+	}
+	answer := &api.SettleShardResponse{}
+	var err error
+	if poll := own.Wait.Poll; poll.Shard != uint32(o.Shard) {
+		answer, err = o.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: poll.Shard, RepeatPinsOn: new(uint32(o.Shard)), From: []byte(poll.Page)})
+	}
+	if err != nil {
+		return err
+	}
+	return o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) {
 		for _, link := range answer.Broken {
 			tx.NoteBrokenLink(ids.Layer{Shard: o.Shard, Serial: link.ParentSerial})
 		}
 		tx.AdvancePoll(own, answer.Next, answer.Shards)
-		return struct{}{}, nil
 	})
-	return 0, err
-}
-
-func (o *Owner) askShard(ctx context.Context, own catalog.Ownership) (*api.SettleShardResponse, error) {
-	poll := own.Wait.Poll
-	switch {
-	case poll.Shard == uint32(o.Shard):
-		return &api.SettleShardResponse{Confirmed: true}, nil
-	case own.MustSearch():
-		return o.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: poll.Shard, RepeatPinsOn: new(uint32(o.Shard)), From: []byte(poll.Page)})
-	}
-	other, err := o.Peers.GetOwnership(ctx, &api.GetOwnershipRequest{Shard: poll.Shard})
-	return &api.SettleShardResponse{Confirmed: other.GetConfirmed(), Shards: other.GetShards()}, err
 }
 
 // listBucket looks only at the block that the shard was using. Objects of later blocks

@@ -13,7 +13,6 @@ import (
 
 // repeatPins repeats one page of this shard's pins on a shard that has started cold, and
 // may have forgotten them (I15). It changes nothing if that shard has forgotten nothing.
-// It is also the answer to that shard's poll, so it does nothing until this one is confirmed.
 func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api.SettleShardResponse, error) {
 	// A link whose token gets no hold is given another, which must be sent too.
 	const attempts = 4
@@ -21,11 +20,8 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 	for range attempts {
 		var page catalog.MendPage
 		reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
-			if !tx.State.Ownership.Confirmed() {
-				return &api.SettleShardResponse{}, nil
-			}
 			page = tx.LiveLinksTo(on, from, s.Batch)
-			reply := &api.SettleShardResponse{Confirmed: true, Shards: uint32(tx.State.Shards), Next: page.Next}
+			reply := &api.SettleShardResponse{Shards: uint32(tx.State.Shards), Next: page.Next}
 			for _, pin := range page.Links {
 				if tx.ParentMissing(pin) {
 					reply.Broken = append(reply.Broken, linkMessage(pin))

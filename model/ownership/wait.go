@@ -78,7 +78,10 @@ func (m *stepper) waitSteps(i int) {
 	if h.wait.unlisted != 0 && m.serves(h) {
 		m.listBlock(i)
 	}
-	if !h.wait.confirmed || h.wait.unlisted != 0 {
+	if h.wait.searching && h.wait.unlisted == 0 && m.serves(h) {
+		m.searchLinks(i)
+	}
+	if !h.wait.confirmed || h.wait.searching || h.wait.unlisted != 0 {
 		return
 	}
 	if m.twoShards && !h.wait.answered && !m.is(shardsDecideAlone) {
@@ -101,7 +104,22 @@ func (m *stepper) originalHadTime(h *history) bool {
 
 func (m *model) serves(h *history) bool { return h.owned && !h.unchecked && !h.foreign }
 
-// askPeer takes the other shard's confirmation. In a search, shard B first repeats its link's pin.
+// searchLinks ends the search. Shard B first repeats its link's pin, and need not be confirmed for that.
+func (m *stepper) searchLinks(i int) {
+	j := m.from.peer(&m.from.h[i])
+	if m.twoShards && (j < 0 || !m.serves(&m.from.h[j])) {
+		return
+	}
+	s, h := m.step("ends its search", i, 0, true)
+	h.wait.searching = false
+	if m.twoShards && h.shard == shardA && s.h[j].live&L != 0 && !m.searchesWithout(noRepeatedPins) {
+		m.label.text += ", once the other shard has repeated its link's pin"
+		m.judgeRepeatedPin(s, h, &s.h[j])
+	}
+	m.moveIfRestless(s, h)
+}
+
+// askPeer takes the other shard's confirmation.
 func (m *stepper) askPeer(i int) {
 	j := m.from.peer(&m.from.h[i])
 	if j < 0 {
@@ -117,10 +135,6 @@ func (m *stepper) askPeer(i int) {
 	}
 	s, h := m.step("hears that the other shard is confirmed", i, 0, true)
 	h.wait.answered = true
-	if h.wait.searching && h.shard == shardA && peer.live&L != 0 && !m.searchesWithout(noRepeatedPins) {
-		m.label.text += ", and has it repeat its link's pin"
-		m.judgeRepeatedPin(s, h, &s.h[j])
-	}
 	m.moveIfRestless(s, h)
 }
 
