@@ -59,6 +59,21 @@ It refuses, and does not pin the earlier layer by itself: once a token has expir
 A merged layer waits under a hold of its own for the next checkpoint. When that hold was released by hand, every later checkpoint failed with `layer_condemned`,
 until the agent restarted. The change that lets a volume outlive a restore cured this too, since it drops the merge whenever a parent is gone. It now has a test.
 
+## Keeping a newest snapshot that does not last
+
+A fourth reviewer read the code for expiry and encryption, and found the same mistake as above twice more. Both lost the only good snapshot, with no error.
+
+- `prune --keep-last 1` kept a snapshot that had a lifetime of four seconds, and deleted the permanent one before it. Then the namespace was empty. A namespace's rule
+  leaves snapshots with an expiry out altogether, but `prune` should still be able to delete those. So it now deletes none in favour of one that expires sooner.
+- After a root key was lost, `fsck` named the snapshots that could not be decrypted. Both `prune` and a rule kept those, and deleted the older ones that could.
+  They now unwrap the key of each snapshot that they rely on. `status` still does not show this state; only `fsck` does.
+
+## Recovering from a lost master key beside a running node
+
+The guide says to keep a node running, and to put an earlier keyring in the bucket. If a root key had been added since, the node saw a rollback, and within two seconds
+wrote the keyring back under the lost master key. `keys rotate` then failed. A node whose file no longer has that key now uses the one that opened
+the bucket's copy, which also saves the later root keys.
+
 ## What held
 
 - Three restores in a row, two of them interrupted, with a newer backup after an older one, `gc accept-loss` between them, and shards added between the backups.

@@ -271,6 +271,10 @@ func theKeyringIsLost(w *world) {
 // Both copies of the keyring go back to before its second root key, as when two disks are restored.
 func fsckFindsAKeyThatDoesNotOpen(w *world) {
 	node := w.cluster.Nodes()[0]
+	settings, err := config.Load(node.Config)
+	w.check(err)
+	settings.Collector.RetentionRest = 200 * time.Millisecond
+	w.check(settings.Save(node.Config))
 	copies := []string{w.keyringPath(), filepath.Join(node.Dir, "keyring.json")}
 	restartWith := func(keyring []byte) {
 		node.Stop()
@@ -279,6 +283,7 @@ func fsckFindsAKeyThatDoesNotOpen(w *world) {
 		}
 		w.restart(node)
 	}
+	older := w.pushFile(files.PushOptions{}, "disk", noise(block))
 	early, err := os.ReadFile(copies[0])
 	w.check(err)
 	w.cli(0, "keys", "add-root", "--config", node.Config)
@@ -290,7 +295,15 @@ func fsckFindsAKeyThatDoesNotOpen(w *world) {
 
 	restartWith(early)
 	w.wantText(w.cli(5, "fsck"), snapshot.Id+" cannot be decrypted")
+
+	// The older snapshot is now the only one that can be restored, and must not give way to the other.
+	w.wantText(w.cli(2, "prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"), "cannot be decrypted")
+	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
+	letRetentionRun()
+	w.wantListed(older.Id, snapshot.Id)
+
 	restartWith(late)
+	eventually(w, "the rule has deleted the older snapshot", func() bool { return len(w.listed()) == 1 })
 	w.cli(0, "fsck")
 	w.wantFiles(snapshot.Id, want)
 }

@@ -147,6 +147,17 @@ func expiryAndSquash(w *world) {
 	w.cli(0, "squash", original.Id)
 }
 
+// pruneBesideExpiries has the newest snapshot about to go by itself. It must not take the place of those that stay.
+func pruneBesideExpiries(w *world) {
+	w.checkpointWith(0, nil)
+	lasting := w.checkpointWith(0, nil)
+	w.checkpointWith(time.Hour, nil)
+	forAWeek := w.checkpointWith(7*24*time.Hour, nil)
+	forTwoHours := w.checkpointWith(2*time.Hour, nil)
+	w.cli(0, "prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes")
+	w.wantOnly(lasting, forAWeek, forTwoHours)
+}
+
 func retentionWaitsForTheCollector(w *world) {
 	old, newest, expiring := w.checkpointWith(0, nil), w.checkpointWith(0, nil), w.checkpointWith(time.Hour, nil)
 	w.cli(0, "gc", "pause", "--reason", "a test")

@@ -47,6 +47,7 @@ func TestTenants(t *testing.T) {
 				{"RuleByLastOfALabel", ruleByLastOfALabel},
 				{"RuleByAge", ruleByAge},
 				{"ExpiryAndSquash", expiryAndSquash},
+				{"PruneBesideExpiries", pruneBesideExpiries},
 				{"RetentionWaitsForTheCollector", retentionWaitsForTheCollector},
 				{"RetentionWhileLeadersDie", retentionWhileLeadersDie},
 				{"OvershootWhileLeadersDie", overshootWhileLeadersDie},

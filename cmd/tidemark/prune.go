@@ -42,9 +42,11 @@ func init() {
 newest --keep-last of them, those younger than --older-than, and those with a
 name, even one that they get while it runs. It deletes the rest, once you agree.
 
-Snapshots of the same age, such as one and its squashed copy, count as one.
+Snapshots of the same age, such as one and its squashed copy, count as one. One that
+has an expiry does not count as newer than a snapshot that would outlast it.
 With --keep-last it waits for a recovery to settle, and refuses to run while layers
-are missing, damaged or unreadable, because those that it keeps might be broken.`,
+are missing, damaged or unreadable, or a snapshot's root key is lost, because those
+that it keeps might be broken.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
@@ -105,16 +107,11 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	}
 	p.matched = len(all)
 	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(min(p.keepLast, math.MaxInt32))}
-	selector := retention.NewSelector(rule, now)
-	retention.SortNewestFirst(all)
-	for _, listed := range all {
-		due, _ := selector.Add(listed)
-		for _, s := range due {
-			if len(p.names[s.Id]) > 0 && !p.named {
-				p.spared++
-			} else {
-				p.doomed = append(p.doomed, s)
-			}
+	for _, s := range retention.Prunable(rule, now, all) {
+		if len(p.names[s.Id]) > 0 && !p.named {
+			p.spared++
+		} else {
+			p.doomed = append(p.doomed, s)
 		}
 	}
 	slices.Reverse(p.doomed)

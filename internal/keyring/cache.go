@@ -198,6 +198,9 @@ func (c *Cache) refresh(ctx context.Context) error {
 		return err
 	}
 	if len(roots) < len(mine) {
+		if !slices.Contains(masters, c.master) { // it may be lost, and then nobody could open what it wraps
+			c.master = master
+		}
 		return c.putBack(ctx, version)
 	}
 	c.ring.set(roots)

@@ -198,6 +198,25 @@ func TestAKeyringThatIsLostIsPutBackAndNeverReplaced(t *testing.T) {
 	}
 }
 
+// The operator has lost the master key, and brings an earlier one with a keyring from its time.
+func TestARunningNodePutsNothingBackUnderALostMasterKey(t *testing.T) {
+	bucket := &fakeBucket{}
+	earlier := newKey()
+	lost := newKey()
+	file := masterFile(t, earlier)
+	running := start(t, newNode(t, bucket, file))
+	earlierKeyring := bucket.data
+	setMasters(t, file, earlier, lost)
+	must(t, Rotate(t.Context(), bucket, file))
+	must(t, AddRoot(t.Context(), bucket, file))
+	must(t, running.refresh(t.Context()))
+
+	setMasters(t, file, earlier)
+	bucket.data = earlierKeyring
+	must(t, running.refresh(t.Context()))
+	wantSameKeys(t, start(t, newNode(t, bucket, file)), running)
+}
+
 func TestAnotherKeyringIsNeitherTakenNorOverwritten(t *testing.T) {
 	bucket := &fakeBucket{}
 	key := newKey()

@@ -39,6 +39,19 @@ func (s *Shard) reveal(hold catalog.Hold) ([]byte, error) {
 	return key, err
 }
 
+// checkUnwraps fails if this node cannot unwrap a snapshot's key, as after the loss of a root
+// key. Such a snapshot cannot be restored, so no older one may be deleted in its favour.
+func (s *Shard) checkUnwraps(snapshot catalog.Snapshot) error {
+	if snapshot.Key == "" {
+		return nil
+	}
+	_, err := s.Keys.Unwrap([]byte(snapshot.Key))
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "snapshot %v cannot be decrypted (%v); run tidemark fsck", snapshot.ID, err)
+	}
+	return nil
+}
+
 // CheckKeys reports each snapshot whose key this node cannot unwrap, or does not fit its head.
 func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) error {
 	const page = 1000

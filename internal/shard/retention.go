@@ -232,6 +232,9 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 			if gone != nil || snapshot.Expires != 0 || !view.Whole(&state, snapshot.Head) {
 				continue
 			}
+			if s.checkUnwraps(snapshot) != nil {
+				continue
+			}
 			for _, e := range view.Chain(snapshot.Head) {
 				others[e.ID.Shard] = true
 			}

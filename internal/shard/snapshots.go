@@ -203,6 +203,11 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req 
 		if missing && !req.GetWithMissing() {
 			continue
 		}
+		if req.GetOnlyIfIntact() {
+			if err := s.checkUnwraps(snapshot); err != nil {
+				return nil, err
+			}
+		}
 		var chain []catalog.Entry
 		if req.GetSizes() {
 			sizing := s.Arbiter.Committed()
