@@ -73,7 +73,8 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	if h.slow {
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
 	}
-	late := measured.Delay > limit
+	// A cluster of one node has nobody to compare it with, and nobody to hand a shard to.
+	late := measured.Delay > limit && len(v.Nodes) > 1
 	share := v.share(self)
 	if !late {
 		h.lateSince = now

@@ -70,6 +70,13 @@ func TestASlowLeaderDoesNotMakeItsFollowersSlow(t *testing.T) {
 	}
 }
 
+func TestTheOnlyNodeIsNotSlowerThanOthers(t *testing.T) {
+	v := View{Nodes: map[string]Node{"a": {Live: true}}}
+	if got := new(SpeedHistory).Observe(time.Now(), v, "a", Speed{Own: 50 * ms}); got.Slow {
+		t.Errorf("it has %+v", got)
+	}
+}
+
 func TestProbationDoubles(t *testing.T) {
 	v := seated("ab:10", "ba:10")
 	v.setSpeed("b", Speed{Delay: 2 * ms})
