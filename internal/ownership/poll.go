@@ -24,11 +24,11 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	case !own.Waiting:
 		return time.Hour, nil // the next wait has an epoch of its own
-	case own.MustSearch() && state.Serving() != nil:
+	case own.Wait.Poll.Done, own.MustSearch() && state.Serving() != nil:
 		return soon, nil
 	case own.MustSearch():
 		return 0, o.search(ctx, own)
-	case !own.Confirmed() || own.Wait.Poll.Done:
+	case !own.Confirmed():
 		return soon, nil
 	}
 	answer := &api.Ownership{Confirmed: true}
