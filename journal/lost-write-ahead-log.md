@@ -28,9 +28,10 @@ were then filled from the log had other rows than the survivor. The log now begi
 
 ## ext4 without a journal
 
-With a journal, the test passed from the first run. Without one it failed in every run, in four ways.
+With a journal, the test passed from the first run. Without one it failed in four ways. The third cause is inferred from the error, and the last showed in only one run.
+After all four remedies, 38 runs of ten cuts each passed without a journal. With the sync of the write-ahead log taken out, the test fails at its first cut.
 
-| What `e2fsck` showed | The result | The remedy |
+| The cause | The result | The remedy |
 |---|---|---|
 | The name of a deleted segment came back, and led to a new file with the same inode. | Recovery wrote into another shard's files. | `dirs.Remove` keeps a file open until its directory is synced. |
 | Pebble's empty marker file had a name but no inode. | All rows of the replica were gone. | Each file of Pebble's, but for tables, is synced when it is made. |
