@@ -36,7 +36,6 @@ func (c *ColdRow) Fetch(earlier Fetched) Fetched {
 // fetched. A fetched row may have left this cache again, but the engine's still has it.
 type warmRows struct {
 	*cache
-	callers *cache
 	fetched Fetched
 }
 
@@ -44,5 +43,5 @@ func (w *warmRows) Get(key []byte) ([]byte, bool, error) {
 	if !w.keepsWrites[key[0]] || w.has(key) || len(w.fetched) >= mostFetches || slices.Contains(w.fetched, string(key)) {
 		return w.cache.Get(key)
 	}
-	return nil, false, &ColdRow{key: string(key), rows: w.callers}
+	return nil, false, &ColdRow{key: string(key), rows: w.cache}
 }

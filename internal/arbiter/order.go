@@ -20,8 +20,7 @@ type Settings struct {
 	Clock        clock.Clock
 	TokenWindow  time.Duration
 	FullMarkOnly bool
-	CachedRows   int     // of each table; at least one, which suits tests
-	Readers      Readers // of the whole node, or nil for no bound
+	CachedRows   int // of each table; at least one, which suits tests
 }
 
 // An Order is one epoch of a shard's arbiter. It is not safe for concurrent
@@ -30,7 +29,6 @@ type Settings struct {
 type Order struct {
 	settings Settings
 	shard    *cache
-	callers  *cache   // the same, for reads outside the order
 	warm     warmRows // kept here to spare each grant an allocation
 	epoch    uint64
 	began    time.Duration
@@ -63,8 +61,7 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	}
 	cached := newCache(shard, settings.CachedRows)
 	return &Order{
-		settings: settings, shard: cached, callers: cached.forCallers(settings.Readers),
-		epoch: epoch, began: settings.Clock.Monotonic(),
+		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
 		rows: overlay{committed: cached}, state: state, open: &Group{},
 	}, nil
 }
@@ -100,7 +97,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 // DecideUnlessCold is Decide, but a decision that might have to wait for the disk is
 // undone, and answered with a *ColdRow.
 func (o *Order) DecideUnlessCold(fetched Fetched, decide func(*catalog.Tx), answer func(error)) {
-	o.warm = warmRows{cache: o.shard, callers: o.callers, fetched: fetched}
+	o.warm = warmRows{o.shard, fetched}
 	o.rows.committed = &o.warm
 	o.Decide(decide, answer)
 	o.rows.committed = o.shard
@@ -165,6 +162,4 @@ func (g *Group) answer(err error) {
 
 // Committed returns a view that needs no turn in the order, and proves
 // nothing to be current. It may be called from any goroutine.
-func (o *Order) Committed() catalog.Committed {
-	return catalog.NewCommitted(o.settings.Shard, o.callers)
-}
+func (o *Order) Committed() catalog.Committed { return catalog.NewCommitted(o.settings.Shard, o.shard) }

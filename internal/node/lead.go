@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -30,9 +29,6 @@ import (
 // cachedRows takes about 4 MB for each shard that the node leads.
 const cachedRows = 1 << 13
 
-// readers are enough to keep a disk or a database busy, and few enough to take short turns on the processors.
-var readers = arbiter.NewReaders(max(32, 4*runtime.GOMAXPROCS(0)))
-
 // lead takes one epoch after another, for as long as the engine says to try.
 // Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
@@ -55,7 +51,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		CachedRows: cachedRows, Readers: readers,
+		CachedRows: cachedRows,
 	})
 	if err != nil {
 		return err
