@@ -123,8 +123,9 @@ type DoomedPage struct {
 	// Last is the place of the last entry that was read, or 0. Entries that wait
 	// for their children are passed over; DoomedParents brings them back.
 	Last uint64
-	// Uncovered says that the next entry waits for a write of the record.
+	// Uncovered says that the next entry, whose place is Next, waits for a write of the record.
 	Uncovered bool
+	Next      uint64
 }
 
 // Doomed reads the delete queue. It is empty while the collector is paused.
@@ -136,6 +137,7 @@ func (c Committed) Doomed(covered Covered, span Span, limit int) (page DoomedPag
 	for _, q := range entries {
 		if !covered.Covers(q.place) {
 			page.Uncovered = true
+			page.Next = q.place
 			break
 		}
 		page.Last = q.place

@@ -88,6 +88,10 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 	if len(doomed) == 0 {
 		page = view.Doomed(covered, catalog.From(s.taken), s.Sizes.Batch)
 		s.taken = max(s.taken, page.Last)
+		if page.Uncovered {
+			// Otherwise each look would wade through all the entries that earlier epochs have deleted.
+			s.taken = page.Next - 1
+		}
 		doomed = page.Doomed
 	}
 	if len(doomed) > 0 || len(s.deleted) > 0 {
