@@ -47,3 +47,14 @@ That is one run after the change. It shows that the waits are gone, and not that
 
 To scan a table in a decision, the arbiter went through all of its uncommitted writes. Go's maps never shrink, so after one bulk load that took a sixth of
 the arbiters' time for good. The writes are now kept by table, and the maps are made anew after a large group.
+
+## A bound on readers, which failed
+
+Offered far more than they can serve, the nodes still serve less than their capacity. I guessed at the reason: Go runs goroutines in turn, so each step of a commit
+waits behind thousands of callers that are ready to read. So I let only 32 callers of a node read at once, and the others sleep (6952e1f).
+
+It was worse. After all nodes had been killed at 16,000 references a second, a tenth of the pins waited 0.1 to 0.9 s for their first turn, while a
+quarter of the processors' time was idle. A turn is handed from one goroutine to the next through the same scheduler, so a delay there became a limit on reads. Pins also kept their place in the queue after their callers had given up.
+In one run, a rolling restart at that rate ended in an overload that lasted until the load stopped. I did not repeat that without the bound, so it may have other causes too. The bound is gone.
+
+Twice as many threads as processors was tried once, at 48,000 a second just after a restart, and collapsed. That rate is beyond a warm cluster too, so the run says little.
