@@ -2143,7 +2143,7 @@ func (x *WeighHoldersRequest) GetNumbers() []uint32 {
 	return nil
 }
 
-// The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/name.go.
+// The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/names/names.go.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`

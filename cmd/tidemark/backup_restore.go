@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -110,7 +110,7 @@ func checkStopped(ctx context.Context, layers *store.Layers, seen [][]string, pe
 }
 
 func isNotFinal(value string) bool {
-	record, err := catalog.ParseRecord(value)
+	record, err := recovery.ParseRecord(value)
 	return err != nil || !record.Final
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 )
 
@@ -39,8 +39,8 @@ func (c *cached) isOf(key []byte) bool { return c != nil && bytes.Equal(c.data[:
 
 func newCache(shard engine.Shard, slots int) *cache {
 	c := &cache{Shard: shard}
-	for _, table := range slices.Concat(catalog.Reread, catalog.ReadAhead) {
-		c.keepsWrites[table] = slices.Contains(catalog.Reread, table)
+	for _, table := range slices.Concat(schema.Reread, schema.ReadAhead) {
+		c.keepsWrites[table] = slices.Contains(schema.Reread, table)
 		c.tables[table] = make([]atomic.Pointer[cached], max(slots, 1))
 	}
 	return c

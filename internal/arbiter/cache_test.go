@@ -3,7 +3,7 @@ package arbiter
 import (
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 )
@@ -26,7 +26,7 @@ func (w *watched) Get(key []byte) ([]byte, bool, error) {
 }
 
 func TestTheCacheIsNeverBehindTheEngine(t *testing.T) {
-	rows, key := &watched{Shard: memory.New()}, []byte{catalog.Reread[0], 1}
+	rows, key := &watched{Shard: memory.New()}, []byte{schema.Reread[0], 1}
 	c, seq := newCache(rows, 1), uint64(0)
 	commit := func(value string) (wait func() error) {
 		var batch engine.Batch

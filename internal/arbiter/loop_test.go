@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -157,8 +160,8 @@ func TestADecisionThatPanicsIsUndone(t *testing.T) {
 	loop := NewLoop(order)
 	go loop.Run(t.Context())
 	err = loop.Do(t.Context(), Grant, func(tx *catalog.Tx) {
-		tx.Found("secret", 1)
-		_, _ = tx.Register("host", "boot")
+		registry.Found(tx, "secret", 1)
+		_, _ = registry.Register(tx, "host", "boot")
 		panic("a bug")
 	})
 	if err == nil {
@@ -168,7 +171,7 @@ func TestADecisionThatPanicsIsUndone(t *testing.T) {
 		t.Fatalf("the next decision failed: %v", err)
 	}
 	view := loop.Committed()
-	if view.State().Ready || len(view.HoldersByNumber([]uint32{1})) > 0 {
+	if view.State().Ready || len(inspect.HoldersByNumber(view.View, []uint32{1})) > 0 {
 		t.Error("half a decision was committed")
 	}
 }
@@ -180,7 +183,7 @@ type slowDisk struct {
 }
 
 func (s slowDisk) Get(key []byte) ([]byte, bool, error) {
-	if key[0] == catalog.Reread[0] {
+	if key[0] == schema.Reread[0] {
 		<-s.arrived
 	}
 	return s.Shard.Get(key)
@@ -198,7 +201,7 @@ func TestAGrantThatWaitsForTheDiskHoldsUpNoOther(t *testing.T) {
 
 		cold := make(chan error, 1)
 		go func() {
-			_, err := Decide(t.Context(), loop, Grant, func(tx *catalog.Tx) (catalog.Layer, error) {
+			_, err := Decide(t.Context(), loop, Grant, func(tx *catalog.Tx) (schema.Layer, error) {
 				tx.State.Counts.Holds++
 				// The cache has one slot, so each of these rows pushes the other out.
 				_, _ = tx.Layer(ids.Layer{Serial: 1})
@@ -212,7 +215,7 @@ func TestAGrantThatWaitsForTheDiskHoldsUpNoOther(t *testing.T) {
 		}
 
 		close(rows.arrived)
-		if err := <-cold; !errors.Is(err, catalog.UnknownLayer) {
+		if err := <-cold; !errors.Is(err, schema.UnknownLayer) {
 			t.Errorf("the cold grant ended with %v", err)
 		}
 		runs, err := Decide(t.Context(), loop, Grant, func(tx *catalog.Tx) (int64, error) { return tx.State.Counts.Holds, nil })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -34,7 +35,7 @@ type Order struct {
 	began    time.Duration
 
 	rows         overlay
-	state, saved catalog.State
+	state, saved schema.State
 	open         *Group
 	failed       error
 	backlog      backlog
@@ -55,7 +56,7 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, fmt.Errorf("taking an epoch: %w", err)
 	}
-	state, err := catalog.Load(shard)
+	state, err := schema.Load(shard)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		return
 	}
 	before, uptime := o.state, o.uptime()
-	tx := catalog.NewTx(&o.rows, &o.state, catalog.Env{
+	tx := catalog.NewTx(&o.rows, &o.state, schema.Env{
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
 		Uptime:       uptime.Milliseconds(),

@@ -13,6 +13,9 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -65,10 +68,10 @@ func arbitrate(t *testing.T, rows engine.Shard) *arbiter.Loop {
 	return loop
 }
 
-func contents(t *testing.T, rows engine.Shard) (all map[string]string, state catalog.State) {
+func contents(t *testing.T, rows engine.Shard) (all map[string]string, state schema.State) {
 	all = map[string]string{}
 	view := catalog.NewCommitted(0, rows)
-	_, state = view.Export(func(key, value []byte) error {
+	_, state = recovery.Export(view, func(key, value []byte) error {
 		all[string(key)] = string(value)
 		return nil
 	})
@@ -83,8 +86,8 @@ func backUpHosts(t *testing.T) (*bucket, map[string]string) {
 	register := func() {
 		hosts++
 		must(t, loop.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
-			tx.Found("secret", 1)
-			_, _ = tx.Register(fmt.Sprint(hosts), "boot")
+			registry.Found(tx, "secret", 1)
+			_, _ = registry.Register(tx, fmt.Sprint(hosts), "boot")
 		}))
 	}
 	for range 200 {
@@ -120,11 +123,11 @@ func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 	if !maps.Equal(got, want) || tries < 10 {
 		t.Errorf("%d tries loaded %d rows, and the shard had %d when the backup began", tries, len(got), len(want))
 	}
-	if state.Paused == "" || !state.Recovery.Unsettled() || state.Secret == "secret" {
+	if state.Paused == "" || !state.Recovery.Recovering() || state.Secret == "secret" {
 		t.Errorf("the state is %+v", state)
 	}
 	must(t, arbitrate(t, rows).Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
-		tx.NoteColdStart(1)
+		recovery.NoteColdStart(tx, 1)
 		if tx.State.Serving() == nil {
 			t.Error("it may grant before it has read its records")
 		}
@@ -136,13 +139,13 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 		t.Helper()
 		var paused string
 		must(t, loop.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
-			tx.Resume()
-			tx.Pause("by an operator")
-			tx.EnterEra(era)
+			recovery.Resume(tx)
+			recovery.Pause(tx, "by an operator")
+			recovery.EnterEra(tx, era)
 			paused = tx.State.Paused
 			catalogtest.Own(tx)
-			tx.Walked() // an unsettled shard is not backed up
-			tx.FinishSettling(tx.State.Recovery.Stamp)
+			recovery.FinishScan(tx) // an unsettled shard is not backed up
+			recovery.FinishRepair(tx, tx.State.Recovery.Version)
 		}))
 		if strings.Contains(paused, "forced") != want {
 			t.Errorf("in era %d, the pause is %q", era, paused)
@@ -166,7 +169,7 @@ func TestDamageToAnyObjectIsNoticed(t *testing.T) {
 	for name, data := range b.objects {
 		data[len(data)/2]++
 		_, err := Verify(t.Context(), b, testID)
-		if rows := memory.New(); err == nil || Load(t.Context(), b, 0, rows) == nil || catalog.NewView(0, rows).HasState() {
+		if rows := memory.New(); err == nil || Load(t.Context(), b, 0, rows) == nil || schema.NewView(0, rows).HasState() {
 			t.Errorf("damage to %s goes unnoticed", name)
 		}
 		data[len(data)/2]--
@@ -189,10 +192,10 @@ func TestAShardYoungerThanTheBackupIsPausedIfItHasServed(t *testing.T) {
 func TestABackupOfAnotherFormatIsRefused(t *testing.T) {
 	b, _ := backUpHosts(t)
 	m, err := ReadManifest(t.Context(), b, testID, 0)
-	must(t, errors.Join(err, catalog.ImportState(&engine.Batch{}, m.State, 1, nil)))
+	must(t, errors.Join(err, recovery.ImportState(&engine.Batch{}, m.State, 1, nil)))
 	for _, format := range []byte{4, 5, 100} {
 		m.State[0] = format // it comes first
-		if err := catalog.ImportState(&engine.Batch{}, m.State, 1, nil); !errors.Is(err, catalog.ErrFormat) {
+		if err := recovery.ImportState(&engine.Batch{}, m.State, 1, nil); !errors.Is(err, schema.ErrFormat) {
 			t.Errorf("format %d gave %v", format, err)
 		}
 	}

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -25,7 +26,7 @@ type Source interface {
 // comes before the shard's first arbiter. The state is written last, so a load
 // that is cut short goes on under the next leader.
 func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) error {
-	view := catalog.NewView(id, rows)
+	view := schema.NewView(id, rows)
 	if from.Generation() == 0 || view.HasState() {
 		return nil
 	}
@@ -57,7 +58,7 @@ type loader struct {
 	records []string // that the shard may take over
 	id      ids.Shard
 	rows    engine.Shard
-	view    *catalog.View
+	view    *schema.View
 	guard   engine.Guard
 	batch   engine.Batch
 }
@@ -69,7 +70,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if int(l.id) >= m.Shards {
-		return catalog.ImportState(&l.batch, nil, l.from.Generation(), l.records)
+		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.records)
 	}
 	if m, err = ReadManifest(ctx, l.from, l.backup, l.id); err != nil {
 		return err
@@ -82,7 +83,7 @@ func (l *loader) load(ctx context.Context) error {
 			return err
 		}
 	}
-	return catalog.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
+	return recovery.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
 }
 
 // Verify reads all of a backup, and returns how many shards it has.
@@ -121,7 +122,7 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 		return err
 	}
 	if err := engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
-		if catalog.Import(&l.batch, key, value); len(l.batch.Bytes()) < commitSize {
+		if recovery.Import(&l.batch, key, value); len(l.batch.Bytes()) < commitSize {
 			return nil
 		}
 		return l.commit()

@@ -14,6 +14,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -78,7 +80,7 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if err := before.Serving(); err != nil {
 		return Manifest{}, err
 	} else if before.Ownership.Waiting {
-		return Manifest{}, catalog.ErrMustWait
+		return Manifest{}, recovery.ErrMustWait
 	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
 		if _, err := ReadManifest(ctx, s.Store, id, ids.Shard(other)); errors.Is(err, store.ErrMissing) {
@@ -109,7 +111,7 @@ func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err erro
 		return create(ctx, s.Store, partName(id, s.ID, p), data)
 	}
 	view := s.Arbiter.Committed()
-	stored, state := view.Export(func(key, value []byte) error {
+	stored, state := recovery.Export(view, func(key, value []byte) error {
 		rows.Add(engine.Put, key, value)
 		if m.Rows, last = m.Rows+1, append(last[:0], key...); len(rows.Bytes()) < s.PartSize {
 			return nil
@@ -123,6 +125,6 @@ func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err erro
 	return m, err
 }
 
-func (s *Shard) state(ctx context.Context) (catalog.State, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (catalog.State, error) { return *tx.State, nil })
+func (s *Shard) state(ctx context.Context) (schema.State, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
 }

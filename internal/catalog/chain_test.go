@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -46,8 +47,8 @@ func (r *diskRows) Get(key []byte) ([]byte, bool, error) {
 	return bytes.Clone(value), true, closer.Close()
 }
 
-func randomSpec() Spec {
-	s := Spec{Kind: []string{"memory", "disk", "other"}[rand.N(3)], Size: rand.N[int64](1 << 25)}
+func randomSpec() schema.Spec {
+	s := schema.Spec{Kind: []string{"memory", "disk", "other"}[rand.N(3)], Size: rand.N[int64](1 << 25)}
 	for i := range s.SHA256 {
 		s.SHA256[i] = byte(rand.N(256))
 	}
@@ -58,21 +59,21 @@ func randomSpec() Spec {
 // row's copies may end above it, at it or below it.
 func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 	rows := newDiskRows(t)
-	tx := NewTx(rows, &State{serials: serials{next: 1000}, memo: &memo{}}, Env{Shard: 1})
-	for linkAt := range MaxDepth {
-		var want []Entry
-		var top Layer
+	tx := NewTx(rows, &schema.State{Serials: schema.Serials{Next: 1000}, Cache: &schema.Cache{}}, schema.Env{Shard: 1})
+	for linkAt := range schema.MaxDepth {
+		var want []schema.Entry
+		var top schema.Layer
 		for range linkAt {
-			want = append(want, Entry{ids.Layer{Shard: ids.Shard(rand.N(3)), Serial: 1 + rand.N[uint64](1<<40)}, randomSpec()})
+			want = append(want, schema.Entry{ID: ids.Layer{Shard: ids.Shard(rand.N(3)), Serial: 1 + rand.N[uint64](1<<40)}, Spec: randomSpec()})
 		}
 		if linkAt > 0 {
 			want[linkAt-1].ID.Shard = 2
 			pin := tx.newLink(ids.Token{}, want[linkAt-1].ID)
-			top, _ = tx.attach(ids.Token{}, pin.Parent, LinkAnswer{Token: pin.Token, Chain: want})
+			top, _ = tx.AttachLink(ids.Token{}, pin.Parent, LinkAnswer{Token: pin.Token, Chain: want})
 		}
-		for len(want) < MaxDepth {
-			top = tx.addChild(top, Layer{State: Sealed, Spec: randomSpec()})
-			want, rows.reads = append(want, Entry{top.ID, top.Spec}), 0
+		for len(want) < schema.MaxDepth {
+			top = tx.AddChild(top, schema.Layer{State: schema.Sealed, Spec: randomSpec()})
+			want, rows.reads = append(want, schema.Entry{ID: top.ID, Spec: top.Spec}), 0
 			if got := tx.Chain(top.ID); tx.Err() != nil || !slices.Equal(got, want) {
 				t.Fatalf("at depth %d, with a link at %d: error %v, chain %v", len(want), linkAt, tx.Err(), got)
 			}
@@ -88,14 +89,14 @@ func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 func BenchmarkChain(b *testing.B) {
 	const layers, lineages = 3_000_000, 10_000
 	rows := newDiskRows(b)
-	tx := NewTx(rows, &State{serials: serials{next: 1}, memo: &memo{}}, Env{})
-	tops := make([]Layer, lineages)
+	tx := NewTx(rows, &schema.State{Serials: schema.Serials{Next: 1}, Cache: &schema.Cache{}}, schema.Env{})
+	tops := make([]schema.Layer, lineages)
 	for range layers {
 		top := &tops[rand.N(lineages)]
-		if top.depth >= 30+uint8(rand.N(31)) {
-			*top = Layer{}
+		if top.Depth >= 30+uint8(rand.N(31)) {
+			*top = schema.Layer{}
 		}
-		*top = tx.addChild(*top, Layer{State: Sealed, Spec: randomSpec()})
+		*top = tx.AddChild(*top, schema.Layer{State: schema.Sealed, Spec: randomSpec()})
 	}
 	if err := errors.Join(tx.Err(), rows.db.Compact(b.Context(), []byte{0}, []byte{255}, true)); err != nil {
 		b.Fatal(err)
@@ -111,10 +112,10 @@ func BenchmarkChain(b *testing.B) {
 }
 
 // A pin's chain is read outside the order, so by then its head may have been
-// released, deleted, forgotten and adopted as a stray.
-func TestTheChainOfAStrayIsAnError(t *testing.T) {
-	tx, head := NewTx(newDiskRows(t), &State{serials: serials{next: 10}, memo: &memo{}}, Env{}), ids.Layer{Serial: 5}
-	tx.adopt(Layer{ID: head})
+// released, deleted, forgotten and adopted as an orphan.
+func TestTheChainOfAnOrphanIsAnError(t *testing.T) {
+	tx, head := NewTx(newDiskRows(t), &schema.State{Serials: schema.Serials{Next: 10}, Cache: &schema.Cache{}}, schema.Env{}), ids.Layer{Serial: 5}
+	tx.CondemnRow(schema.Layer{ID: head, Orphan: true}, 0)
 	if chain := tx.Chain(head); tx.Err() == nil {
 		t.Errorf("got the chain %v", chain)
 	}

@@ -1,41 +1,41 @@
 package catalog
 
 import (
-	"cmp"
-	"slices"
-	"strings"
-
-	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// dropped is the incremental mark: a layer is proposed in the decision that
+// referenceDropped is the incremental mark: a layer is proposed in the decision that
 // drops a reference to it.
-func (tx *Tx) dropped(serial uint64, why reason, since int64) {
-	if !tx.env.FullMarkOnly {
-		tx.propose(serial, why, since)
+func (tx *Tx) referenceDropped(serial uint64, why schema.Reason, since int64) {
+	if !tx.Env.FullMarkOnly {
+		tx.ProposeRow(serial, why, since)
 	}
 }
 
-// propose promises nothing: a proposal may be stale or plain wrong.
-func (tx *Tx) propose(serial uint64, why reason, since int64) (place uint64) {
-	return tx.enqueue(tableProposed, serial, why, since)
+// ProposeRow promises nothing: a proposal may be stale or plain wrong.
+func (tx *Tx) ProposeRow(serial uint64, why schema.Reason, since int64) (place uint64) {
+	return tx.Enqueue(schema.TableProposed, serial, why, since)
 }
 
 // A Proposal is a layer or link that may be garbage.
 type Proposal struct {
-	queued
-	keep bool
+	entry schema.QueueEntry
+	keep  bool
 }
+
+// Place returns where the proposal is in its queue.
+func (p Proposal) Place() uint64 { return p.entry.Place }
 
 // Proposals reads the queue of proposals. It notes those that have a
 // reference, which spares the arbiter their reads. That shortcut can only
 // keep, and dropping that reference will propose the layer again.
-func (c Committed) Proposals(span Span, limit int) []Proposal {
+func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	var proposals []Proposal
-	for _, q := range c.queue(tableProposed, span, limit) {
-		keep := c.referenced(q.serial)
+	for _, q := range c.Queue(schema.TableProposed, span, limit) {
+		keep := Referenced(c.View, q.Serial)
 		if !keep {
-			c.has(layerKey(q.serial)) // so that Condemn finds it cached
+			c.Has(schema.LayerKey(q.Serial)) // so that Condemn finds it cached
 		}
 		proposals = append(proposals, Proposal{q, keep})
 	}
@@ -55,67 +55,46 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		return false
 	}
 	for _, p := range proposals {
-		tx.remove(in(tableProposed).serial(p.place))
+		tx.DeleteRow(schema.Table(schema.TableProposed).Serial(p.entry.Place))
 		if p.keep {
 			continue
 		}
-		if l, found := tx.row(p.serial); found && l.State.usable() && !tx.referenced(p.serial) {
-			l.end = &end{why: p.why}
-			tx.condemn(l, p.since)
-		} else if l.end != nil && p.why.cause != marked && p.why != l.end.why {
-			l.end.why = p.why // a stale proposal got there before that of the last reference
-			tx.putLayer(l)
+		if l, found := tx.LayerOrLink(p.entry.Serial); found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
+			l.End = &schema.End{Why: p.entry.Why}
+			tx.CondemnRow(l, p.entry.Since)
+		} else if l.End != nil && p.entry.Why.Cause != schema.CauseMarked && p.entry.Why != l.End.Why {
+			l.End.Why = p.entry.Why // a stale proposal got there before that of the last reference
+			tx.PutLayer(l)
 		}
 	}
 	return true
 }
 
-// condemn queues a layer or a link for deletion. It stops keeping its parent, which
+// CondemnRow queues a layer or a link for deletion. It stops keeping its parent, which
 // is proposed in turn, so that one write of the record can cover a whole chain (I5).
-func (tx *Tx) condemn(l Layer, since int64) {
-	l.State = Condemned
-	l.above = ""
-	if l.isLink {
-		tx.remove(linkToKey(l.Parent))
-		tx.mark(dyingToKey(l.Parent).serial(l.ID.Serial))
-		tx.unmarkMissing(l.Parent)
-		tx.enqueue(tableDyingLink, l.ID.Serial, reason{}, since)
-		tx.putLayer(l)
+func (tx *Tx) CondemnRow(l schema.Layer, since int64) {
+	l.State = schema.Condemned
+	l.Ancestors = ""
+	if l.IsLink {
+		tx.DeleteRow(schema.LinkToKey(l.Parent))
+		tx.PutKey(schema.DyingToKey(l.Parent).Serial(l.ID.Serial))
+		tx.UnmarkMissing(l.Parent)
+		tx.Enqueue(schema.TableDyingLink, l.ID.Serial, schema.Reason{}, since)
+		tx.PutLayer(l)
 		return
 	}
-	tx.unmarkMissing(l.ID)
-	place := tx.enqueue(tableCondemned, l.ID.Serial, reason{}, since)
-	if !l.stray {
-		l.end.place = place
+	tx.UnmarkMissing(l.ID)
+	place := tx.Enqueue(schema.TableCondemned, l.ID.Serial, schema.Reason{}, since)
+	if !l.Orphan {
+		l.End.Place = place
 	}
-	tx.putLayer(l)
-	if !l.stray && l.keeps != 0 {
-		tx.remove(childKey(l.keeps, l.ID.Serial))
-		tx.mark(dyingChildKey(l.keeps, l.ID.Serial))
-		tx.propose(l.keeps, reason{cause: childDeleted, serial: l.ID.Serial}, since)
+	tx.PutLayer(l)
+	if !l.Orphan && l.ParentRow != 0 {
+		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))
+		tx.PutKey(schema.DyingChildKey(l.ParentRow, l.ID.Serial))
+		tx.ProposeRow(l.ParentRow, schema.Reason{Cause: schema.CauseChildDeleted, Serial: l.ID.Serial}, since)
 	}
 }
-
-// A Doomed is the proof that a layer may be deleted: its condemnation is committed
-// and has reached the ownership record, and its children are gone. The store deletes
-// nothing else, and only Committed makes one (I6, I7, I15).
-type Doomed struct {
-	queued
-	shard   ids.Shard
-	parent  uint64
-	objects int
-}
-
-func doom(l Layer, q queued) Doomed {
-	d := Doomed{queued: q, shard: l.ID.Shard, parent: l.keeps}
-	if !l.stray {
-		d.objects = l.Spec.Objects()
-	}
-	return d
-}
-
-// Layer returns the layer whose object may be deleted.
-func (d Doomed) Layer() ids.Layer { return ids.Layer{Shard: d.shard, Serial: d.serial} }
 
 // A DoomedPage is a part of the delete queue.
 type DoomedPage struct {
@@ -129,23 +108,23 @@ type DoomedPage struct {
 }
 
 // Doomed reads the delete queue. It is empty while the collector is paused.
-func (c Committed) Doomed(covered Covered, span Span, limit int) (page DoomedPage) {
-	entries := c.queue(tableCondemned, span, limit)
+func (c Committed) Doomed(covered Covered, span schema.Span, limit int) (page DoomedPage) {
+	entries := c.Queue(schema.TableCondemned, span, limit)
 	if len(entries) == 0 || c.paused() {
 		return DoomedPage{}
 	}
 	for _, q := range entries {
-		if !covered.Covers(q.place) {
+		if !covered.Covers(q.Place) {
 			page.Uncovered = true
-			page.Next = q.place
+			page.Next = q.Place
 			break
 		}
-		page.Last = q.place
-		if l, found := c.row(q.serial); found && c.deletable(l) {
+		page.Last = q.Place
+		if l, found := c.LayerOrLink(q.Serial); found && c.deletable(l) {
 			page.Doomed = append(page.Doomed, doom(l, q))
 		}
 	}
-	if c.err != nil {
+	if c.Err() != nil {
 		return DoomedPage{}
 	}
 	return page
@@ -161,12 +140,12 @@ func (c Committed) DoomedParents(covered Covered, deleted []Doomed) []Doomed {
 		if child.parent == 0 {
 			continue
 		}
-		l, found := c.row(child.parent)
-		if found && l.end != nil && !l.isLink && !l.stray && covered.Covers(l.end.place) && c.deletable(l) {
-			parents = append(parents, doom(l, queued{place: l.end.place, serial: l.ID.Serial}))
+		l, found := c.LayerOrLink(child.parent)
+		if found && l.End != nil && !l.IsLink && !l.Orphan && covered.Covers(l.End.Place) && c.deletable(l) {
+			parents = append(parents, doom(l, schema.QueueEntry{Place: l.End.Place, Serial: l.ID.Serial}))
 		}
 	}
-	if c.err != nil {
+	if c.Err() != nil {
 		return nil
 	}
 	return parents
@@ -179,145 +158,40 @@ func (c Committed) paused() bool {
 
 // deletable goes by the row and not by the queue, which was read a moment earlier.
 // A condemned layer can get no new child, so the answer cannot go out of date.
-func (c Committed) deletable(l Layer) bool {
-	return l.State == Condemned && c.count(in(tableDyingChild).serial(l.ID.Serial), 1) == 0
+func (c Committed) deletable(l schema.Layer) bool {
+	return l.State == schema.Condemned && c.Count(schema.Table(schema.TableDyingChild).Serial(l.ID.Serial), 1) == 0
 }
 
 // Confirm records that the store has deleted these layers. Only now may their
 // parents be deleted (I7).
 func (tx *Tx) Confirm(gone []Doomed) {
-	var buried tombstones
+	var buried schema.Tombstones
 	for _, d := range gone {
-		l, found := tx.row(d.serial)
-		queued := tx.dequeue(tableCondemned, d.queued)
-		if !queued || !found || l.State != Condemned {
+		l, found := tx.LayerOrLink(d.entry.Serial)
+		queued := tx.Dequeue(schema.TableCondemned, d.entry)
+		if !queued || !found || l.State != schema.Condemned {
 			continue
 		}
-		if !l.stray {
-			l.end.at = tx.env.Now
-			if l.keeps != 0 {
-				tx.remove(dyingChildKey(l.keeps, d.serial))
+		if !l.Orphan {
+			l.End.At = tx.Env.Now
+			if l.ParentRow != 0 {
+				tx.DeleteRow(schema.DyingChildKey(l.ParentRow, d.entry.Serial))
 			}
-			tx.uncountLayer(&l)
+			policy.UncountLayer(&tx.Tx, &l)
 			tx.State.Counts.DeletedLayers++
-			tx.State.Counts.DeletedBytes += l.storedBytes()
+			tx.State.Counts.DeletedBytes += policy.StoredBytes(&l)
 		}
-		l.State = Deleted
-		tx.putLayer(l)
-		buried.layers = append(buried.layers, d.serial)
+		l.State = schema.Deleted
+		tx.PutLayer(l)
+		buried.Layers = append(buried.Layers, d.entry.Serial)
 	}
-	if len(buried.layers) > 0 {
-		tx.bury(buried)
-	}
-}
-
-// Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
-func (tx *Tx) Pause(reason string) {
-	if s := tx.State; s.Paused == s.operatorsPause {
-		s.addPause(reason)
+	if len(buried.Layers) > 0 {
+		tx.PutTombstones(buried)
 	}
 }
 
-// PauseForOperator stops condemning and deleting, for an operator. The first reason stands.
-func (tx *Tx) PauseForOperator(reason string) {
-	s := tx.State
-	s.operatorsPause = cmp.Or(s.operatorsPause, reason)
-	s.Paused = cmp.Or(s.Paused, reason)
-}
-
-// addPause keeps the earlier reasons, since whoever ends one of them ends all.
-func (s *State) addPause(reason string) {
-	if s.Paused == "" {
-		s.Paused = reason
-	} else if !strings.Contains(s.Paused, reason) {
-		s.Paused = reason + "; before that, " + s.Paused
-	}
-}
-
-// PausedTwice reports whether both an operator and an alarm have stopped deletion.
-// Whoever ends the operator's pause, perhaps a script, may not know of the alarm.
-func (s *State) PausedTwice() bool {
-	return s.operatorsPause != "" && (s.Paused != s.operatorsPause || s.Losses.Alarms > 0)
-}
-
-// Resume undoes Pause, and ends the alarms for missing objects.
-func (tx *Tx) Resume() {
-	tx.State.Paused = ""
-	tx.State.operatorsPause = ""
-	tx.dismissAlarms()
-}
-
-// tombstones are deleted rows that are kept for a window, so that a late
-// request is told "deleted" and not "unknown". They are also the record of
-// deletions; see record.go.
-type tombstones struct {
-	layers, snapshots []uint64
-	at                int64
-}
-
-func (t *tombstones) fields(c *codec) {
-	serial := func(n *uint64, c *codec) { number(c, n) }
-	list(c, &t.layers, serial)
-	list(c, &t.snapshots, serial)
-	if c.optional(t.at != 0) {
-		number(c, &t.at)
-	}
-}
-
-func (tx *Tx) bury(t tombstones) {
-	t.at = tx.env.Now
-	due := uint64(tx.State.Horizon + tx.env.Window)
-	tx.put(in(tableTombstone).serial(due).serial(tx.newSerial()), &t)
-}
-
-// dueTombstones reads up to limit lists of tombstones that have been due for some milliseconds.
-func (v *View) dueTombstones(state *State, limit int, overdue int64) (keys []key, due []tombstones) {
-	through := max(uint64(max(state.Horizon-overdue, 0)), state.forgottenTo)
-	from := in(tableTombstone).serial(state.forgottenTo)
-	to := in(tableTombstone).serial(through)
-	v.scan(from, to, limit, func(k key, data []byte) {
-		var t tombstones
-		v.decode(k, data, &t)
-		keys = append(keys, slices.Clone(k))
-		due = append(due, t)
-	})
-	return keys, due
-}
-
-// PrepareForget is PreparePin for Forget.
-func (c Committed) PrepareForget(limit int, overdue int64) {
-	state := c.State()
-	_, due := c.dueTombstones(&state, limit, overdue)
-	for _, t := range due {
-		for _, serial := range t.layers {
-			c.has(layerKey(serial))
-		}
-		limit -= len(t.layers) + len(t.snapshots)
-		if limit <= 0 {
-			return
-		}
-	}
-}
-
-// Forget drops about limit tombstones that have been due for some
-// milliseconds, and reports whether there may be more.
-func (tx *Tx) Forget(limit int, overdue int64) (more bool) {
-	keys, due := tx.dueTombstones(tx.State, limit, overdue)
-	for i, t := range due {
-		tx.remove(keys[i])
-		tx.State.forgottenTo = keys[i].serialAt(1)
-		for _, serial := range t.snapshots {
-			tx.remove(snapshotKey(serial))
-		}
-		for _, serial := range t.layers {
-			// It may have been adopted as a stray since.
-			if l, found := tx.row(serial); found && l.State == Deleted {
-				tx.remove(layerKey(serial))
-			}
-		}
-		if limit -= len(t.layers) + len(t.snapshots); limit <= 0 {
-			return true
-		}
-	}
-	return false
+// Referenced looks for the reference rows themselves; there is no count that
+// could drift (I5).
+func Referenced(v *schema.View, serial uint64) bool {
+	return v.Count(schema.Table(schema.TableReference).Serial(serial), 1) > 0 || v.Count(schema.Table(schema.TableHeld).Serial(serial), 1) > 0
 }

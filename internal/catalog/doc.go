@@ -1,96 +1,45 @@
-// Package catalog has the rules of the protocol, and the keys that they are
-// stored under. It does no I/O of its own, reads no clock and starts no
-// goroutine: the arbiter runs each rule as a method of Tx, in one order.
+// Package catalog has the rules that keep a layer from being deleted while anything uses it.
+// It does no I/O of its own, reads no clock and starts no goroutine. Each rule is a method
+// of [Tx], and a shard's arbiter runs them one at a time and answers only after the commit.
+// Comments cite the invariants of ARCHITECTURE.md as I1 to I16.
 //
-//	open ──seal──▶ sealed ──condemn──▶ condemned ──confirm──▶ deleted ──▶ forgotten
-//	  └───────────condemn────────────────▲
+// # The life of a layer
 //
-// A layer has three kinds of reference: a published head, a hold, and a child
-// that is not yet condemned. A child keeps its parent, so protecting one layer
-// protects its chain, and every decision looks at one layer.
+//	open ──Seal──▶ sealed ──Condemn──▶ condemned ──Confirm──▶ deleted ──▶ forgotten
+//	  └───────────Condemn────────────────▲
 //
-// Read grant.go and collect.go first, then token.go, link.go, holder.go and name.go.
-// serials.go, ownership.go and loss.go keep a copy of the catalog from doing harm.
-// recovery.go and mend.go matter only after a restore or a forced start. usage.go and
-// expiry.go connect quotas and retention, on which no invariant rests. keys.go
-// draws the schema. Comments cite the invariants of ARCHITECTURE.md as I1 to I16.
+// A layer has a row in the catalog, and its bytes are objects in a bucket. It has three
+// kinds of reference: a snapshot whose head it is, a hold, and a child that is not yet
+// condemned. A hold is how a holder, which is one boot of one host, keeps a layer that it is
+// uploading or reading. A child keeps its parent, so one reference protects a whole chain.
+//
+// # Why a layer is never deleted early
+//
+//  1. Every reference is a row under the layer that it keeps. It is written in the same
+//     decision that finds the layer usable, which means open or sealed (grant.go, snapshot.go).
+//  2. A reference ends only when its owner gives it up, or when its holder is fenced.
+//     No hold ends because time has passed (fence.go).
+//  3. Marking only proposes layers, so it may be wrong (mark.go). [Tx.Condemn] looks for
+//     references again, and condemns in that same decision (collect.go). Decisions are in
+//     one order, so a grant either came first and protects the layer, or comes later and
+//     is refused. A condemned layer never becomes usable again.
+//  4. The store deletes only what comes with a [Doomed]. That value is made only from a
+//     committed, condemned row whose children are already deleted (proofs.go).
+//  5. A copy of the catalog, such as a restored backup, lacks the original's newer references.
+//     So a Doomed also needs a [Covered], which shows that this catalog still owned the
+//     bucket after it had condemned the layer (proofs.go).
+//  6. A child on another shard is the child of a link, and the link has an ordinary hold
+//     on the parent. So the steps above need no transaction across shards (link.go).
+//  7. A request that is repeated or delayed is answered from the record of its token, and is
+//     never decided twice (token.go). No ID is used twice, so a late DELETE hits nothing else.
+//
+// There is one exception. If a layer's bytes are lost and an operator accepts the loss,
+// package recovery drops the snapshots and holds that depended on them.
+//
+// # The packages beside this one
+//
+// These rules import two of them. Package schema has the keys and rows. Package policy has
+// quotas, encryption keys, snapshots' times and placement, and can refuse or forward a
+// request but cannot end a reference. The others build on these rules: registry (shards and
+// holders), names, expiry, recovery (ownership, repair and losses), inspect and synthetic.
 package catalog
-
-import "errors"
-
-// MaxDepth is the most layers that a chain can have.
-const MaxDepth = 60
-
-// A Refusal is a final answer to a request. The values are stored.
-type Refusal uint8
-
-// The refusals mean what the API's reasons of the same names mean.
-const (
-	TokenMismatch Refusal = iota + 1
-	TokenExpired
-	LayerCondemned
-	LayerNotSealed
-	ChainTooDeep
-	HolderFenced
-	UnknownHolder
-	UnknownLayer
-	UnknownSnapshot
-	SnapshotDeleted
-	UnknownName
-	NameMoved
-	SnapshotNamed
-	NotGranted
-	GrantLapsed
-	WrongKey
-	ClearOnEncrypted
-	QuotaExceeded
-)
-
-func (r Refusal) Error() string {
-	switch r {
-	case TokenMismatch:
-		return "this token was used for a different request; make a new token for each request"
-	case TokenExpired:
-		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
-	case LayerCondemned:
-		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
-	case LayerNotSealed:
-		return "the bytes of the layer or of an ancestor are missing, wrong or not yet verified; upload what was declared, seal it, and use a new token"
-	case NotGranted:
-		return "no grant, cited hold or scope allows this"
-	case GrantLapsed:
-		return "the grant is past its deadline or revoked; ask the scheduler for another"
-	case WrongKey:
-		return "encryption_key is missing, or does not fit the layer's kind; only an encrypted layer that has a snapshot or a hold of its own can do without it"
-	case ClearOnEncrypted:
-		return "a layer on an encrypted one must be encrypted too, or no key would open its chain"
-	case ChainTooDeep:
-		return "a chain has at most 60 layers; start a new chain"
-	case HolderFenced:
-		return "this holder was fenced; register the host again with a new boot_id"
-	case UnknownHolder:
-		return "this repository does not know that holder; it was never issued, or was lost in a restore or a forced start; call RegisterHost"
-	case UnknownLayer:
-		return "no such layer; it never existed here, or was deleted long ago"
-	case UnknownSnapshot:
-		return "no such snapshot; it never existed here, or was deleted long ago"
-	case SnapshotDeleted:
-		return "the snapshot was deleted"
-	case UnknownName:
-		return "no snapshot has that name; it was never set, or was removed"
-	case NameMoved:
-		return "the name does not point to what was expected; read it again, and use a new token"
-	case SnapshotNamed:
-		return "the snapshot has a name; move or remove its names first"
-	case QuotaExceeded:
-		return "the quota is used up; delete something or have an admin raise it, and use a new token"
-	}
-	return "refused"
-}
-
-// These errors decide nothing, and the request may be sent again.
-var (
-	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
-	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")
-	ErrUnchecked       = errors.New("the store has not said whether the layer's bytes are there")
-)

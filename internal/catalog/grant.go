@@ -1,28 +1,12 @@
 package catalog
 
 import (
-	"cmp"
+	"errors"
 
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
-
-// admit refuses a holder that was never issued, or is fenced (I9).
-func (tx *Tx) admit(holder ids.Holder) error {
-	if tx.State.memo.isAdmitted(holder) {
-		return nil
-	}
-	if !tx.Issued(holder) {
-		return UnknownHolder
-	}
-	if tx.has(in(tableFenced).holder(holder.Number)) {
-		return HolderFenced
-	}
-	if tx.err == nil { // or its fence could not be read
-		tx.State.memo.admit(holder)
-	}
-	return nil
-}
 
 // A Pin asks for a hold on a snapshot's head or, if Snapshot is zero, on Layer.
 type Pin struct {
@@ -31,41 +15,26 @@ type Pin struct {
 	Layer    ids.Layer
 }
 
-// PreparePin reads the rows that Pin will, so that the arbiter finds them in its
-// cache. A read from the engine may wait for the disk or for a commit to be
-// applied, and in the order it would hold up every other decision.
-func (c Committed) PreparePin(req Pin) {
-	c.has(tokenKey(req.Token))
-	if req.Snapshot.Serial != 0 {
-		c.has(snapshotKey(req.Snapshot.Serial))
-	} else {
-		c.has(layerKey(req.Layer.Serial))
-	}
-}
-
-// PrepareRelease is PreparePin for Release.
-func (c Committed) PrepareRelease(id ids.Hold) { c.has(holdKey(id)) }
-
 // Pin grants a hold on a sealed layer.
-func (tx *Tx) Pin(req Pin) (Hold, error) {
-	rec, err := tx.once(req.Request, func() (record, error) {
-		if err := tx.admit(req.Holder); err != nil {
-			return record{}, err
+func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		if err := tx.AdmitHolder(req.Holder); err != nil {
+			return schema.TokenRecord{}, err
 		}
 		if req.Snapshot.Serial == 0 {
-			layer, err := tx.sealed(req.Layer)
+			layer, err := tx.SealedLayer(req.Layer)
 			if err != nil {
-				return record{}, err
+				return schema.TokenRecord{}, err
 			}
-			req.Key.Wrapped, err = tx.keyFor(layer, req.Key)
+			req.Key.Wrapped, err = policy.KeyFor(&tx.View, layer, req.Key)
 			if err != nil {
-				return record{}, err
+				return schema.TokenRecord{}, err
 			}
 			return tx.holdWhole(req.Request, req.Layer, 0)
 		}
 		snapshot, err := tx.Snapshot(req.Snapshot)
 		if err != nil {
-			return record{}, err
+			return schema.TokenRecord{}, err
 		}
 		req.Key.Wrapped = snapshot.Key
 		// A snapshot keeps its head, which was sealed when it was published.
@@ -74,55 +43,55 @@ func (tx *Tx) Pin(req Pin) (Hold, error) {
 	return tx.holdOf(req.Token, rec, err)
 }
 
-func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (record, error) {
-	if err := tx.whole(layer); err != nil {
-		return record{}, err
+func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.TokenRecord, error) {
+	if err := tx.requireWhole(layer); err != nil {
+		return schema.TokenRecord{}, err
 	}
-	return tx.hold(req, layer, snapshot), nil
+	return tx.putHold(req, layer, snapshot), nil
 }
 
-func (tx *Tx) hold(req Request, layer ids.Layer, snapshot uint64) record {
-	id := ids.Hold{Shard: tx.shard, Holder: req.Holder.Number, Serial: tx.newSerial()}
-	h := &Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, snapshot: snapshot}
-	tx.put(holdKey(id), h)
+func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.TokenRecord {
+	id := ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: tx.NewSerial()}
+	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
+	tx.PutRow(schema.HoldKey(id), h)
 	tx.markHeld(h)
 	tx.State.Counts.Holds++
-	return record{outcome: held, serial: id.Serial, layer: layer.Serial}
+	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: layer.Serial}
 }
 
 // holdOf returns the hold that a record made, as it is today.
-func (tx *Tx) holdOf(token ids.Token, rec record, err error) (Hold, error) {
+func (tx *Tx) holdOf(token ids.Token, rec schema.TokenRecord, err error) (schema.Hold, error) {
 	if err != nil {
-		return Hold{}, err
+		return schema.Hold{}, err
 	}
-	if rec.outcome != held {
-		return Hold{}, TokenMismatch
+	if rec.Outcome != schema.OutcomeHeld {
+		return schema.Hold{}, schema.TokenMismatch
 	}
-	h := Hold{ID: ids.Hold{Shard: tx.shard, Holder: rec.holder, Serial: rec.serial}, Layer: tx.layerID(rec.layer), Token: token}
-	h.Released = !tx.get(holdKey(h.ID), &h)
+	h := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, Layer: tx.LayerID(rec.Layer), Token: token}
+	h.Released = !tx.Get(schema.HoldKey(h.ID), &h)
 	return h, nil
 }
 
 // Release ends a hold, if it is there. It cannot end a link's hold.
 func (tx *Tx) Release(id ids.Hold) {
-	if id.Holder != linkHolder {
-		tx.release(id, reason{cause: released}, tx.env.Now)
+	if id.Holder != schema.LinkHolder {
+		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 	}
 }
 
-// release ends a hold. If that makes garbage, its age counts from since.
-func (tx *Tx) release(id ids.Hold, why reason, since int64) {
-	h := Hold{ID: id}
-	if !tx.get(holdKey(id), &h) {
+// ReleaseHold ends a hold. If that makes garbage, its age counts from since.
+func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
+	h := schema.Hold{ID: id}
+	if !tx.Get(schema.HoldKey(id), &h) {
 		return
 	}
-	tx.remove(holdKey(id))
-	tx.remove(heldKey(h.Layer.Serial, id.Serial))
+	tx.DeleteRow(schema.HoldKey(id))
+	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
-	tx.retire(h.Token)
+	tx.retireToken(h.Token)
 	// Most holds end while their snapshot lives. Its deletion will propose the layer.
-	if h.snapshot == 0 || !tx.State.memo.outlived(h.snapshot, id.Serial) && !tx.lives(record{outcome: published, serial: h.snapshot}) {
-		tx.dropped(h.Layer.Serial, why, since)
+	if h.Snapshot == 0 || !tx.State.Cache.Outlived(h.Snapshot, id.Serial) && !lives(&tx.View, schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}) {
+		tx.referenceDropped(h.Layer.Serial, why, since)
 	}
 }
 
@@ -130,8 +99,8 @@ func (tx *Tx) release(id ids.Hold, why reason, since int64) {
 type Add struct {
 	Request
 	Parent ids.Layer
-	Specs  []Spec
-	Payer  Payer
+	Specs  []schema.Spec
+	Payer  schema.Payer
 
 	// ParentPublished comes with a forwarded request: it is LastPublished of
 	// the parent, which only the parent's shard knows.
@@ -144,8 +113,8 @@ type Add struct {
 // Added is the answer to an Add: the layers and their hold or, if Forwarded,
 // the shard that must be asked instead.
 type Added struct {
-	Hold   Hold
-	Layers []Layer
+	Hold   schema.Hold
+	Layers []schema.Layer
 
 	Forwarded bool
 	To        ids.Shard
@@ -154,89 +123,89 @@ type Added struct {
 // Add commits rows and a hold, before any byte is uploaded (I4). It runs on
 // the shard of the parent, or on the holder's home shard for a root.
 func (tx *Tx) Add(req Add) (Added, error) {
-	rec, err := tx.once(req.Request, func() (record, error) {
-		if err := tx.admit(req.Holder); err != nil {
-			return record{}, err
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		if err := tx.AdmitHolder(req.Holder); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		var parent Layer
+		var parent schema.Layer
 		if req.Parent.Serial != 0 {
 			var err error
-			if parent, err = tx.usable(req.Parent); err != nil {
-				return record{}, err
+			if parent, err = tx.UsableLayer(req.Parent); err != nil {
+				return schema.TokenRecord{}, err
 			}
 		}
-		if int(parent.depth)+len(req.Specs) > MaxDepth {
-			return record{}, ChainTooDeep
+		if int(parent.Depth)+len(req.Specs) > schema.MaxDepth {
+			return schema.TokenRecord{}, schema.ChainTooDeep
 		}
-		if err := tx.whole(parent.ID); err != nil {
-			return record{}, err
+		if err := tx.requireWhole(parent.ID); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		if err := tx.checkNewKeys(req, parent); err != nil {
-			return record{}, err
+		if err := policy.CheckNewKeys(&tx.View, req.Specs, req.Key, parent); err != nil {
+			return schema.TokenRecord{}, err
 		}
 		if !req.FewSiblings {
-			if to := tx.place(req.Token, parent); to != tx.shard {
-				return record{outcome: forwarded, shard: to}, nil
+			if to := policy.ChooseShard(&tx.Tx, req.Token, parent); to != tx.Shard {
+				return schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: to}, nil
 			}
 		}
-		if err := tx.mayIssue(); err != nil {
-			return record{}, err
+		if err := tx.MayIssue(); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		if err := tx.withinQuota(req.uploads(), req.Payer.accounts()...); err != nil {
-			return record{}, err
+		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer); err != nil {
+			return schema.TokenRecord{}, err
 		}
 		return tx.stack(req, parent), nil
 	})
-	if err == nil && rec.outcome == forwarded {
-		return Added{Forwarded: true, To: rec.shard}, nil
+	if err == nil && rec.Outcome == schema.OutcomeForwarded {
+		return Added{Forwarded: true, To: rec.Shard}, nil
 	}
 	return tx.addedOf(req, rec, err)
 }
 
 // stack gives the new layers consecutive serials, so a record need only name the last.
-func (tx *Tx) stack(req Add, top Layer) record {
+func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 	for _, spec := range req.Specs {
-		top = tx.addChild(top, Layer{State: Open, Spec: spec, payer: req.Payer, neverSealed: true})
+		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true})
 	}
-	rec := tx.hold(req.Request, top.ID, 0)
-	rec.added = uint8(len(req.Specs))
+	rec := tx.putHold(req.Request, top.ID, 0)
+	rec.Added = uint8(len(req.Specs))
 	return rec
 }
 
-// addChild stores l under a parent, which is a layer, a link or zero.
-func (tx *Tx) addChild(parent, l Layer) Layer {
-	l.ID = tx.layerID(tx.newID())
-	l.Parent, l.keeps, l.depth = parent.ID, parent.ID.Serial, parent.depth+1
-	if parent.isLink {
+// AddChild stores l under a parent, which is a layer, a link or zero.
+func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
+	l.ID = tx.LayerID(tx.NewID())
+	l.Parent, l.ParentRow, l.Depth = parent.ID, parent.ID.Serial, parent.Depth+1
+	if parent.IsLink {
 		l.Parent = parent.Parent
 	}
-	if l.keeps != 0 {
-		tx.mark(childKey(l.keeps, l.ID.Serial))
+	if l.ParentRow != 0 {
+		tx.PutKey(schema.ChildKey(l.ParentRow, l.ID.Serial))
 	}
-	tx.cover(&l, parent)
-	tx.putLayer(l)
-	tx.countLayer(&l)
+	tx.CopyAncestors(&l, parent)
+	tx.PutLayer(l)
+	policy.CountLayer(&tx.Tx, &l)
 	return l
 }
 
 // addedOf returns the layers that a record made, in today's states. An open
 // layer gets an upload URL, so the record says which layers they are, and their
 // rows say what they are. The request only describes those that have gone.
-func (tx *Tx) addedOf(req Add, rec record, err error) (Added, error) {
+func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error) {
 	hold, err := tx.holdOf(req.Token, rec, err)
 	if err != nil {
 		return Added{}, err
 	}
-	if int(rec.added) != len(req.Specs) {
-		return Added{}, TokenMismatch
+	if int(rec.Added) != len(req.Specs) {
+		return Added{}, schema.TokenMismatch
 	}
-	layers, parent := make([]Layer, len(req.Specs)), req.Parent
+	layers, parent := make([]schema.Layer, len(req.Specs)), req.Parent
 	for i, spec := range req.Specs {
-		id := tx.layerID(rec.layer - uint64(len(layers)-1-i))
-		layers[i] = Layer{ID: id, Parent: parent, Spec: spec, State: Deleted}
-		if l, found := tx.row(id.Serial); found {
-			if l.State.usable() && (l.Spec != spec || l.Parent != parent) {
-				return Added{}, TokenMismatch
+		id := tx.LayerID(rec.Layer - uint64(len(layers)-1-i))
+		layers[i] = schema.Layer{ID: id, Parent: parent, Spec: spec, State: schema.Deleted}
+		if l, found := tx.LayerOrLink(id.Serial); found {
+			if l.State.Usable() && (l.Spec != spec || l.Parent != parent) {
+				return Added{}, schema.TokenMismatch
 			}
 			layers[i].State = l.State
 		}
@@ -252,152 +221,101 @@ type Verdicts map[ids.Layer]bool
 // Seal seals a layer and its open ancestors. It looks at the rows again,
 // because a layer may have been condemned since the store was asked (I3).
 func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
-	if _, err := tx.usable(head); err != nil {
+	if _, err := tx.UsableLayer(head); err != nil {
 		return err
 	}
 	for _, l := range tx.Unsealed(head) {
 		intact, known := verdicts[l.ID]
 		if !known {
-			return ErrUnchecked
+			return schema.ErrUnchecked
 		}
 		if !intact {
-			return LayerNotSealed
+			return schema.LayerNotSealed
 		}
-		l.State = Sealed
-		tx.countSealing(&l)
-		tx.putLayer(l)
+		l.State = schema.Sealed
+		policy.CountSealing(&tx.Tx, &l)
+		tx.PutLayer(l)
 	}
 	return nil
 }
 
-// A Publish asks for a snapshot of Head.
-type Publish struct {
-	Request
-	Head      ids.Layer
-	Namespace string
-	Labels    []Label
-	TTL       int64 // in milliseconds; 0 if it does not expire
-	// Confined says that the caller has no say over other namespaces than this one.
-	Confined bool
+// errHoldInDoubt is no refusal, so the caller goes on as if the shard were down.
+var errHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
 
-	// What other shards have said about the snapshots that the request names.
-	After  int64     // the creation time of the one that it follows, or 0
-	CopyOf *Original // nil unless it is a copy
+// existingHold reads a holder's hold. One that is not there counts as released.
+func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
+	// A history that does not own the bucket may lack the hold, or have one that has ended.
+	if err := tx.State.Serving(); err != nil {
+		return schema.Hold{}, err
+	}
+	if h, live := tx.LiveHold(id); live {
+		return h, nil
+	}
+	if tx.State.Recovery.NotResumed() {
+		return schema.Hold{}, errHoldInDoubt
+	}
+	return schema.Hold{ID: id, Released: true}, nil
 }
 
-// Publish seals the head if need be, and makes it a snapshot.
-func (tx *Tx) Publish(req Publish, verdicts Verdicts) (Snapshot, error) {
-	s := Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, PublishedBy: tx.Actor, token: req.Token}
-	rec, err := tx.once(req.Request, func() (record, error) {
-		if err := tx.admit(req.Holder); err != nil {
-			return record{}, err
-		}
-		if err := tx.Seal(req.Head, verdicts); err != nil {
-			return record{}, err
-		}
-		if err := cmp.Or(tx.whole(req.Head), tx.mayIssue()); err != nil {
-			return record{}, err
-		}
-		head, _ := tx.row(req.Head.Serial)
-		wrapped, err := tx.keyFor(head, req.Key)
-		if err != nil {
-			return record{}, err
-		}
-		s.Key = wrapped
-		created, err := tx.creationTime(req, head)
-		if err != nil {
-			return record{}, err
-		}
-		if err := tx.withinQuota(oneSnapshot, tenants.Namespace(req.Namespace)); err != nil {
-			return record{}, err
-		}
-		s.Created = created
-		tx.setLifetime(&s, req)
-		if req.agesDescendants(head) {
-			tx.notePublished(&head, created)
-		}
-		return tx.publish(s, tx.newID()), nil
+// SealedHold reads a hold whose chain can be read. It never makes one.
+func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
+	h, err := tx.existingHold(id)
+	if err == nil && !h.Released {
+		_, err = tx.SealedLayer(h.Layer)
+	}
+	return h, err
+}
+
+// AddedUnder reads the hold and the layers that req was granted. Unlike a retry
+// of Add, it makes no others if the shard has lost them.
+func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
+	h, err := tx.existingHold(id)
+	if err != nil || h.Released {
+		return Added{Hold: h}, err
+	}
+	if h.Token != req.Token {
+		return Added{}, schema.TokenMismatch
+	}
+	// A token's record lasts as long as its hold (I8), so this is always a replay.
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		return schema.TokenRecord{}, errors.New("the hold's token has no record")
 	})
-	if err != nil {
-		return Snapshot{}, err
-	}
-	if rec.outcome != published {
-		return Snapshot{}, TokenMismatch
-	}
-	today, gone := tx.Snapshot(ids.Snapshot{Shard: tx.shard, Serial: rec.serial})
-	if gone == nil {
-		return today, nil
-	}
-	s.ID = today.ID
-	s.Namespace = cmp.Or(today.Namespace, s.Namespace)
-	s.PublishedBy = today.PublishedBy
-	s.Deleted = true
-	s.Created = today.Created
-	s.Expires = today.Expires
-	s.LatestCreated = today.LatestCreated
-	return s, nil
+	return tx.addedOf(req, rec, err)
 }
 
-func (tx *Tx) publish(s Snapshot, serial uint64) record {
-	s.ID = ids.Snapshot{Shard: tx.shard, Serial: serial}
-	tx.put(snapshotKey(serial), &s)
-	tx.mark(headKey(s.Head.Serial, serial))
-	tx.mark(namespaceKey(s.Namespace, serial))
-	for _, l := range s.Labels {
-		tx.mark(labelKey(s.Namespace, l).serial(serial))
+// markHeld records that a hold keeps a layer. If the hold has a key, the row names
+// its holder, without which keyOnReference could not find it.
+func (tx *Tx) markHeld(h *schema.Hold) {
+	k := schema.HeldKey(h.Layer.Serial, h.ID.Serial)
+	if h.Key == "" {
+		tx.PutKey(k)
+	} else {
+		tx.PutRow(k, &schema.Pointer{To: uint64(h.ID.Holder)})
 	}
-	tx.indexExpiry(&s)
-	tx.State.Counts.Snapshots++
-	tx.Tenants().Charge(tenants.Namespace(s.Namespace), oneSnapshot)
-	return record{outcome: published, serial: serial}
 }
 
-// ReplaceSnapshot is DeleteSnapshot in favour of a copy, which the tombstone
-// then names. It tells the maker of the copy whether somebody else's deletion
-// came first, and tells a later deletion that the data lives on.
-func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
-	if _, err := tx.Snapshot(id); err != nil {
-		return 0
+// requireWhole keeps a chain with a missing layer from getting a new reference.
+func (tx *Tx) requireWhole(head ids.Layer) error {
+	if !tx.Whole(tx.State, head) {
+		return schema.ErrMissing
 	}
-	toClear = tx.DeleteSnapshot(id, cleared)
-	if toClear == 0 && by.Serial != 0 {
-		tombstone, _ := tx.Snapshot(id)
-		tombstone.ReplacedBy = by
-		tx.put(snapshotKey(id.Serial), &tombstone)
-	}
-	return toClear
+	return nil
 }
 
-// DeleteSnapshot drops a head, if it is there. Holds on its chain stay. If
-// it may have a name, it returns the ticket that shard 0 must clear first (I11).
-func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
-	s, err := tx.Snapshot(id)
-	if err != nil {
-		return 0
+// UsableLayer reads a layer that may get a new reference (I3).
+func (tx *Tx) UsableLayer(id ids.Layer) (schema.Layer, error) {
+	l, err := tx.Layer(id)
+	if err == nil && !l.State.Usable() {
+		err = schema.LayerCondemned
 	}
-	return tx.deleteSnapshot(s, cleared)
+	return l, err
 }
 
-func (tx *Tx) deleteSnapshot(s Snapshot, cleared uint64) (toClear uint64) {
-	id := s.ID
-	if s.ticket > cleared {
-		return s.ticket
+// SealedLayer reads a layer that may be pinned.
+func (tx *Tx) SealedLayer(id ids.Layer) (schema.Layer, error) {
+	l, err := tx.UsableLayer(id)
+	if err == nil && l.State != schema.Sealed {
+		err = schema.LayerNotSealed
 	}
-	for _, l := range s.Labels {
-		tx.remove(labelKey(s.Namespace, l).serial(id.Serial))
-	}
-	s.Deleted, s.Labels = true, nil
-	s.DeletedBy = tx.Actor
-	s.Key = ""
-	tx.put(snapshotKey(id.Serial), &s)
-	tx.remove(headKey(s.Head.Serial, id.Serial))
-	tx.remove(namespaceKey(s.Namespace, id.Serial))
-	tx.unindexExpiry(&s)
-	tx.State.Counts.Snapshots--
-	tx.Tenants().Charge(tenants.Namespace(s.Namespace), oneSnapshot.Negated())
-	tx.State.memo.deleted(id.Serial, tx.State.NextSerial())
-	tx.retire(s.token)
-	tx.bury(tombstones{snapshots: []uint64{id.Serial}})
-	tx.dropped(s.Head.Serial, reason{cause: snapshotDeleted, serial: id.Serial}, tx.env.Now)
-	return 0
+	return l, err
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // Two labels that alternate are the worst case for an intersection. Its pages
@@ -25,10 +27,10 @@ func TestListingsThatRunOutOfSeeks(t *testing.T) {
 			}
 		}
 	})
-	q, pages := catalog.Query{Namespace: "n", Labels: labels([]string{"even=1", "odd=1"}), Limit: 10}, 0
+	q, pages := names.Query{Namespace: "n", Labels: labels([]string{"even=1", "odd=1"}), Limit: 10}, 0
 	for ; pages == 0 || q.After != 0; pages++ {
-		var found []catalog.Snapshot
-		found, q.After = s.order.Committed().Snapshots(q)
+		var found []schema.Snapshot
+		found, q.After = names.FindSnapshots(s.order.Committed().View, q)
 		for _, snapshot := range found {
 			got = append(got, s.snapshotName(snapshot.ID))
 		}

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
-
-// linkHolder owns the holds of other shards' links. No host gets its number,
-// so no public call or fence can touch them (I10).
-const linkHolder = 0
 
 // A LinkPin is the pin that a link makes on its parent's shard.
 type LinkPin struct {
@@ -28,116 +26,108 @@ func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v is pending
 // A LinkAnswer is the final answer to a LinkPin. The zero value is no answer.
 type LinkAnswer struct {
 	Token      ids.Token
-	Chain      []Entry // if the hold is in force
+	Chain      []schema.Entry // if the hold is in force
 	ParentGone bool
 }
 
 // AddForwarded decides an Add that another shard has handed to this one.
 func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
-	rec, err := tx.once(req.Request, func() (record, error) {
-		if err := tx.admit(req.Holder); err != nil {
-			return record{}, err
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		if err := tx.AdmitHolder(req.Holder); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		if err := tx.mayIssue(); err != nil {
-			return record{}, err
+		if err := tx.MayIssue(); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		if err := tx.withinQuota(req.uploads(), req.Payer.accounts()...); err != nil {
-			return record{}, err
+		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		parent, err := tx.attach(req.Token, req.Parent, answer)
+		parent, err := tx.AttachLink(req.Token, req.Parent, answer)
 		if err != nil {
-			return record{}, err
+			return schema.TokenRecord{}, err
 		}
-		if err := tx.whole(parent.ID); err != nil {
-			return record{}, err
+		if err := tx.requireWhole(parent.ID); err != nil {
+			return schema.TokenRecord{}, err
 		}
 		// The shard that forwarded it has checked this too, but perhaps for another request.
-		if int(parent.depth)+len(req.Specs) > MaxDepth {
-			return record{}, ChainTooDeep
+		if int(parent.Depth)+len(req.Specs) > schema.MaxDepth {
+			return schema.TokenRecord{}, schema.ChainTooDeep
 		}
-		if err := tx.checkNewKeys(req, parent); err != nil {
-			return record{}, err
+		if err := policy.CheckNewKeys(&tx.View, req.Specs, req.Key, parent); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		if parent.isLink {
-			tx.notePublished(&parent, req.ParentPublished)
+		if parent.IsLink {
+			policy.NotePublished(&tx.Tx, &parent, req.ParentPublished)
 		}
 		return tx.stack(req, parent), nil
 	})
-	if _, refused := errors.AsType[Refusal](err); refused && answer.Token != (ids.Token{}) {
-		if link, found := tx.linkTo(req.Parent); found {
-			tx.propose(link.ID.Serial, reason{}, tx.env.Now) // it may never get a child now
+	if _, refused := errors.AsType[schema.Refusal](err); refused && answer.Token != (ids.Token{}) {
+		if link, found := tx.LinkTo(req.Parent); found {
+			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now) // it may never get a child now
 		}
 	}
 	return tx.addedOf(req, rec, err)
 }
 
-func (v *View) linkTo(parent ids.Layer) (Layer, bool) {
-	var link pointer
-	if !v.get(linkToKey(parent), &link) {
-		return Layer{}, false
-	}
-	return v.row(link.to)
-}
-
-// attach returns the live link to a foreign parent, or zero for a root. The
+// AttachLink returns the live link to a foreign parent, or zero for a root. The
 // caller must add a child in this same decision (I10).
-func (tx *Tx) attach(request ids.Token, parent ids.Layer, answer LinkAnswer) (Layer, error) {
+func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer) (schema.Layer, error) {
 	if parent.Serial == 0 {
-		return Layer{}, nil
+		return schema.Layer{}, nil
 	}
 	if answer.ParentGone {
-		return Layer{}, LayerCondemned
+		return schema.Layer{}, schema.LayerCondemned
 	}
-	link, found := tx.linkTo(parent)
+	link, found := tx.LinkTo(parent)
 	switch {
 	case !found:
-	case link.State == Sealed:
+	case link.State == schema.Sealed:
 		return link, nil
-	case link.token != answer.Token: // no answer yet, or one for a link that has died since
-		return Layer{}, NeedLink{LinkPin{parent, link.token}}
+	case link.Token != answer.Token: // no answer yet, or one for a link that has died since
+		return schema.Layer{}, NeedLink{LinkPin{parent, link.Token}}
 	case len(answer.Chain) > 0:
-		link.State, link.depth = Sealed, uint8(len(answer.Chain))
-		link.setCopies(answer.Chain)
-		tx.putLayer(link)
+		link.State, link.Depth = schema.Sealed, uint8(len(answer.Chain))
+		link.SetCopies(answer.Chain)
+		tx.PutLayer(link)
 		return link, nil
 	default: // its token has expired there
-		tx.condemn(link, tx.env.Now)
+		tx.CondemnRow(link, tx.Env.Now)
 	}
-	return Layer{}, NeedLink{tx.newLink(request, parent)}
+	return schema.Layer{}, NeedLink{tx.newLink(request, parent)}
 }
 
 // newLink commits a link as pending, so that its pin can never be forgotten.
 func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	// The request's own time bounds what a wild clock can put in the token.
-	now := min(max(tx.env.Now, request.UnixMilli()), request.UnixMilli()+tx.env.Window)
-	serial := tx.newID()
-	link := Layer{
-		ID: tx.layerID(serial), Parent: parent, State: Open,
-		isLink: true, token: ids.LinkTokenAt(now, tx.shard, serial), born: tx.State.Horizon,
+	now := min(max(tx.Env.Now, request.UnixMilli()), request.UnixMilli()+tx.Env.Window)
+	serial := tx.NewID()
+	link := schema.Layer{
+		ID: tx.LayerID(serial), Parent: parent, State: schema.Open,
+		IsLink: true, Token: ids.LinkTokenAt(now, tx.Shard, serial), Born: tx.State.Horizon,
 	}
-	tx.putLayer(link)
-	tx.put(linkToKey(parent), &pointer{serial})
+	tx.PutLayer(link)
+	tx.PutRow(schema.LinkToKey(parent), &schema.Pointer{To: serial})
 	tx.State.Counts.Links++
-	return LinkPin{parent, link.token}
+	return LinkPin{parent, link.Token}
 }
 
 // PinForLink grants the hold of another shard's link. It does so even on a chain
 // with a missing layer, which must keep its references (I13).
-func (tx *Tx) PinForLink(pin LinkPin) (Hold, error) {
-	req := Request{Token: pin.Token, Holder: ids.Holder{Number: linkHolder}, ofLink: true}
-	rec, err := tx.once(req, func() (record, error) {
-		if _, err := tx.sealed(pin.Parent); err != nil {
-			return record{}, err
+func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) {
+	req := Request{Token: pin.Token, Holder: ids.Holder{Number: schema.LinkHolder}, ofLink: true}
+	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
+		if _, err := tx.SealedLayer(pin.Parent); err != nil {
+			return schema.TokenRecord{}, err
 		}
-		return tx.hold(req, pin.Parent, 0), nil
+		return tx.putHold(req, pin.Parent, 0), nil
 	})
 	return tx.holdOf(pin.Token, rec, err)
 }
 
 // PinForNewLink is PinForLink for a link that is about to get its first child.
-func (tx *Tx) PinForNewLink(pin LinkPin) (Hold, error) {
-	if _, err := tx.usable(pin.Parent); err == nil && !tx.Whole(tx.State, pin.Parent) {
-		return Hold{}, ErrMissing
+func (tx *Tx) PinForNewLink(pin LinkPin) (schema.Hold, error) {
+	if _, err := tx.UsableLayer(pin.Parent); err == nil && !tx.Whole(tx.State, pin.Parent) {
+		return schema.Hold{}, schema.ErrMissing
 	}
 	return tx.PinForLink(pin)
 }
@@ -145,8 +135,8 @@ func (tx *Tx) PinForNewLink(pin LinkPin) (Hold, error) {
 // ReleaseLink ends the hold of another shard's link, which is dying. Its children
 // lost their last reference so many milliseconds ago.
 func (tx *Tx) ReleaseLink(id ids.Hold, age int64) {
-	if id.Holder == linkHolder {
-		tx.release(id, reason{cause: linkReleased}, tx.env.Now-max(age, 0))
+	if id.Holder == schema.LinkHolder {
+		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseLinkReleased}, tx.Env.Now-max(age, 0))
 	}
 }
 
@@ -155,11 +145,14 @@ func (tx *Tx) ReleaseLink(id ids.Hold, age int64) {
 // would let a late pin leak.
 type DyingLink struct {
 	LinkPin
-	queued
+	entry schema.QueueEntry
 }
 
+// Place returns where the link is in its queue.
+func (l DyingLink) Place() uint64 { return l.entry.Place }
+
 // Since returns when the link's children lost their last reference.
-func (l DyingLink) Since() int64 { return l.since }
+func (l DyingLink) Since() int64 { return l.entry.Since }
 
 // A DyingLinkPage is a part of the queue of dying links; see DoomedPage.
 type DyingLinkPage struct {
@@ -170,22 +163,22 @@ type DyingLinkPage struct {
 
 // DyingLinks reads the queue of dying links. Releasing a link's hold lets its
 // parent be deleted, so it needs the same proof as a deletion (I7, I15).
-func (c Committed) DyingLinks(covered Covered, span Span, limit int) (page DyingLinkPage) {
-	entries := c.queue(tableDyingLink, span, limit)
+func (c Committed) DyingLinks(covered Covered, span schema.Span, limit int) (page DyingLinkPage) {
+	entries := c.Queue(schema.TableDyingLink, span, limit)
 	if len(entries) == 0 || c.paused() {
 		return DyingLinkPage{}
 	}
 	for _, q := range entries {
-		if !covered.Covers(q.place) {
+		if !covered.Covers(q.Place) {
 			page.Uncovered = true
 			break
 		}
-		page.Last = q.place
-		if l, found := c.row(q.serial); found && l.isLink && c.deletable(l) {
-			page.Links = append(page.Links, DyingLink{LinkPin{l.Parent, l.token}, q})
+		page.Last = q.Place
+		if l, found := c.LayerOrLink(q.Serial); found && l.IsLink && c.deletable(l) {
+			page.Links = append(page.Links, DyingLink{LinkPin{l.Parent, l.Token}, q})
 		}
 	}
-	if c.err != nil {
+	if c.Err() != nil {
 		return DyingLinkPage{}
 	}
 	return page
@@ -193,9 +186,9 @@ func (c Committed) DyingLinks(covered Covered, span Span, limit int) (page Dying
 
 // ConfirmLink forgets a dying link whose hold is known to be gone.
 func (tx *Tx) ConfirmLink(link DyingLink) {
-	if tx.dequeue(tableDyingLink, link.queued) {
-		tx.remove(layerKey(link.serial))
-		tx.remove(dyingToKey(link.Parent).serial(link.serial))
+	if tx.Dequeue(schema.TableDyingLink, link.entry) {
+		tx.DeleteRow(schema.LayerKey(link.entry.Serial))
+		tx.DeleteRow(schema.DyingToKey(link.Parent).Serial(link.entry.Serial))
 		tx.State.Counts.Links--
 	}
 }

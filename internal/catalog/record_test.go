@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 )
 
 // play runs commands, which are separated by semicolons.
@@ -20,16 +23,16 @@ func (s *script) play(commands string) {
 // record reads a batch at a time, and returns the minute of each deletion.
 func (s *script) record(since time.Duration) (minutes []int64) {
 	view := s.order.Committed()
-	for next := (catalog.Bookmark{}); ; {
-		var page []catalog.Deletion
-		page, next = view.Deletions(start.Add(since).UnixMilli(), next, 1)
+	for next := (inspect.Bookmark{}); ; {
+		var page []inspect.Deletion
+		page, next = inspect.Deletions(view.View, start.Add(since).UnixMilli(), next, 1)
 		for _, d := range page {
 			minutes = append(minutes, (d.At-start.UnixMilli())/time.Minute.Milliseconds())
 		}
 		if view.Err() != nil {
 			s.t.Fatal(view.Err())
 		}
-		if next == (catalog.Bookmark{}) {
+		if next == (inspect.Bookmark{}) {
 			return minutes
 		}
 	}
@@ -56,11 +59,11 @@ func TestRecordOfDeletions(t *testing.T) {
 
 	s.wall, s.monotonic = s.wall.Add(3*time.Hour), s.monotonic+3*time.Hour
 	s.decide((*catalog.Tx).AdvanceHorizon)
-	s.decide(func(tx *catalog.Tx) { tx.Forget(100, (24 * time.Hour).Milliseconds()) })
+	s.decide(func(tx *catalog.Tx) { expiry.ForgetTombstones(tx, 100, (24 * time.Hour).Milliseconds()) })
 	if got := s.record(0); !slices.Equal(got, all) {
 		t.Errorf("a record that is to be kept for a day has only the minutes %v", got)
 	}
-	s.decide(func(tx *catalog.Tx) { tx.Forget(100, time.Hour.Milliseconds()) })
+	s.decide(func(tx *catalog.Tx) { expiry.ForgetTombstones(tx, 100, time.Hour.Milliseconds()) })
 	if got := s.record(0); got != nil {
 		t.Errorf("the minutes %v are still on record", got)
 	}
@@ -69,9 +72,9 @@ func TestRecordOfDeletions(t *testing.T) {
 func TestAStrayKeepsItsLayersReason(t *testing.T) {
 	s := newScript(t)
 	s.play("add t - L; release t; propose; condemn; delete; confirm; wait 1m")
-	s.decide(func(tx *catalog.Tx) { tx.NoteObject(s.layers["L"], 0) })
+	s.decide(func(tx *catalog.Tx) { recovery.NoteObject(tx, s.layers["L"], 0) })
 	s.play("delete; confirm")
-	found, _ := s.order.Committed().Deletions(0, catalog.Bookmark{}, 10)
+	found, _ := inspect.Deletions(s.order.Committed().View, 0, inspect.Bookmark{}, 10)
 	if len(found) != 2 || !strings.Contains(found[0].Why, "released") || !strings.Contains(found[1].Why, "in the bucket") {
 		t.Errorf("the record is %v", found)
 	}
@@ -80,7 +83,7 @@ func TestAStrayKeepsItsLayersReason(t *testing.T) {
 func TestTheReasonIsTheLastReference(t *testing.T) {
 	s := newScript(t)
 	s.play("add t - L; publish S L; release t; unpublish S; mark; propose; condemn; delete; confirm")
-	if l, _ := s.order.Committed().Layer(s.layers["L"]); !strings.Contains(l.Deletion().Why, s.snapshots["S"].String()) {
-		t.Errorf("the reason is %q", l.Deletion().Why)
+	if l, _ := s.order.Committed().Layer(s.layers["L"]); !strings.Contains(inspect.DeletionOf(&l).Why, s.snapshots["S"].String()) {
+		t.Errorf("the reason is %q", inspect.DeletionOf(&l).Why)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -14,25 +16,25 @@ func TestARetryIsAnsweredFromTheRowsAndOnlyToItsHolder(t *testing.T) {
 	s := newScript(t)
 	s.run([]string{"add", "victim", "-", "A", "B"})
 	request := s.request([]string{"add", "thief"})
-	first := catalog.Add{Request: request, Specs: []catalog.Spec{{Size: 1}}}
+	first := catalog.Add{Request: request, Specs: []schema.Spec{{Size: 1}}}
 	s.decide(func(tx *catalog.Tx) {
 		added, err := tx.Add(first)
 		if err != nil {
 			t.Fatal(err)
 		}
 		other := request
-		other.Holder, _ = tx.Register("other", "boot")
+		other.Holder, _ = registry.Register(tx, "other", "boot")
 		for name, retry := range map[string]catalog.Add{
-			"more layers":    {Request: request, Specs: []catalog.Spec{{}, {}, {Size: 1}}},
-			"other bytes":    {Request: request, Specs: []catalog.Spec{{Size: 2}}},
+			"more layers":    {Request: request, Specs: []schema.Spec{{}, {}, {Size: 1}}},
+			"other bytes":    {Request: request, Specs: []schema.Spec{{Size: 2}}},
 			"another parent": {Request: request, Specs: first.Specs, Parent: s.layers["A"]},
 			"another holder": {Request: other, Specs: first.Specs},
 		} {
-			if _, err := tx.Add(retry); !errors.Is(err, catalog.TokenMismatch) {
+			if _, err := tx.Add(retry); !errors.Is(err, schema.TokenMismatch) {
 				t.Errorf("a retry with %s got %v", name, err)
 			}
 		}
-		if _, err := tx.Publish(catalog.Publish{Request: request}, nil); !errors.Is(err, catalog.TokenMismatch) {
+		if _, err := tx.Publish(catalog.Publish{Request: request}, nil); !errors.Is(err, schema.TokenMismatch) {
 			t.Errorf("a retry as a publish got %v", err)
 		}
 		again, err := tx.Add(first)
@@ -44,13 +46,13 @@ func TestARetryIsAnsweredFromTheRowsAndOnlyToItsHolder(t *testing.T) {
 
 func TestDigestsThatStartAlikeAreToldApart(t *testing.T) {
 	s := newScript(t)
-	add := catalog.Add{Request: s.request([]string{"add", "a"}), Specs: make([]catalog.Spec, 1)}
+	add := catalog.Add{Request: s.request([]string{"add", "a"}), Specs: make([]schema.Spec, 1)}
 	s.decide(func(tx *catalog.Tx) {
 		if _, err := tx.Add(add); err != nil {
 			t.Fatal(err)
 		}
 		add.Digest[len(add.Digest)-1]++
-		if _, err := tx.Add(add); !errors.Is(err, catalog.TokenMismatch) {
+		if _, err := tx.Add(add); !errors.Is(err, schema.TokenMismatch) {
 			t.Errorf("got %v", err)
 		}
 	})
@@ -61,15 +63,15 @@ func TestAForwardedRequestIsCheckedForDepthAgain(t *testing.T) {
 	for _, c := range []struct {
 		parent       ids.Layer
 		above, added int
-	}{{added: catalog.MaxDepth + 1}, {parent: foreign, above: catalog.MaxDepth, added: 1}} {
+	}{{added: schema.MaxDepth + 1}, {parent: foreign, above: schema.MaxDepth, added: 1}} {
 		s := newScript(t)
-		add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: c.parent, Specs: make([]catalog.Spec, c.added)}
+		add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: c.parent, Specs: make([]schema.Spec, c.added)}
 		s.decide(func(tx *catalog.Tx) {
 			_, err := tx.AddForwarded(add, catalog.LinkAnswer{})
 			if need, pending := errors.AsType[catalog.NeedLink](err); pending {
-				_, err = tx.AddForwarded(add, catalog.LinkAnswer{Token: need.Token, Chain: make([]catalog.Entry, c.above)})
+				_, err = tx.AddForwarded(add, catalog.LinkAnswer{Token: need.Token, Chain: make([]schema.Entry, c.above)})
 			}
-			if !errors.Is(err, catalog.ChainTooDeep) {
+			if !errors.Is(err, schema.ChainTooDeep) {
 				t.Errorf("%d layers on %d got %v", c.added, c.above, err)
 			}
 		})
@@ -78,7 +80,7 @@ func TestAForwardedRequestIsCheckedForDepthAgain(t *testing.T) {
 
 func TestNoCallerCanSendALinksToken(t *testing.T) {
 	s := newScript(t)
-	add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: ids.Layer{Shard: 1, Serial: 1}, Specs: make([]catalog.Spec, 1)}
+	add := catalog.Add{Request: s.request([]string{"add", "a"}), Parent: ids.Layer{Shard: 1, Serial: 1}, Specs: make([]schema.Spec, 1)}
 	s.decide(func(tx *catalog.Tx) {
 		_, err := tx.AddForwarded(add, catalog.LinkAnswer{})
 		need, pending := errors.AsType[catalog.NeedLink](err)

@@ -15,6 +15,12 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -65,12 +71,12 @@ func newScript(t *testing.T) *script {
 		t: t, rows: memory.New(), wall: start,
 		tokens: map[string]ids.Token{}, layers: map[string]ids.Layer{},
 		holds: map[string]ids.Hold{}, snapshots: map[string]ids.Snapshot{},
-		steps: steps{map[string]uint64{}, map[string]catalog.Stamped{}, map[string]uint64{}},
+		steps: steps{map[string]uint64{}, map[string]names.Prepared{}, map[string]uint64{}},
 	}
 	s.begin()
 	s.decide(func(tx *catalog.Tx) {
-		tx.Found("secret", 1)
-		s.holder, _ = tx.Register("host", "boot")
+		registry.Found(tx, "secret", 1)
+		s.holder, _ = registry.Register(tx, "host", "boot")
 	})
 	return s
 }
@@ -116,20 +122,20 @@ func (s *script) run(words []string) (out string) {
 	view := s.order.Committed()
 	switch words[0] {
 	case "propose": // reads the queue, as the collector does before it asks for a turn
-		s.proposals = view.Proposals(catalog.From(0), math.MaxInt)
+		s.proposals = view.Proposals(schema.From(0), math.MaxInt)
 		return fmt.Sprint(len(s.proposals), " proposed")
 	case "delete", "delete-unrecorded": // reads the delete queue, after a write of the record or without
 		if words[0] == "delete" {
 			s.decide(func(tx *catalog.Tx) { s.covered = catalogtest.Cover(tx) })
 		}
-		s.doomed = view.Doomed(s.covered, catalog.From(0), math.MaxInt).Doomed
+		s.doomed = view.Doomed(s.covered, schema.From(0), math.MaxInt).Doomed
 		var names []string
 		for _, d := range s.doomed {
 			names = append(names, s.name(d.Layer()))
 		}
 		return fmt.Sprint(names)
 	case "mark":
-		tips := view.Mark(0, math.MaxInt).Tips
+		tips := view.Mark(0, math.MaxInt).Leaves
 		s.decide(func(tx *catalog.Tx) { tx.Propose(tips) })
 		return fmt.Sprint(len(tips), " tips")
 	case "states":
@@ -154,10 +160,10 @@ func (s *script) run(words []string) (out string) {
 	}
 	var err error
 	s.decide(func(tx *catalog.Tx) { out, err = s.command(tx, words) })
-	if suspects, _ := s.order.Committed().AuditPage(nil, math.MaxInt); len(suspects) > 0 {
-		s.t.Errorf("after %q: %s", words, s.order.Committed().Audit(suspects[0]))
+	if suspects, _ := inspect.CheckPage(s.order.Committed().View, nil, math.MaxInt); len(suspects) > 0 {
+		s.t.Errorf("after %q: %s", words, inspect.CheckRow(s.order.Committed().View, suspects[0]))
 	}
-	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+	if refusal, ok := errors.AsType[schema.Refusal](err); ok {
 		out, _, _ = strings.Cut(refusal.Error(), ";")
 		return "refused: " + out
 	} else if err != nil {
@@ -182,7 +188,7 @@ func (s *script) pass(words []string) string {
 	s.decide(func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
 		tx.ExpireTokens(100)
-		tx.Forget(100, 0)
+		expiry.ForgetTombstones(tx, 100, 0)
 		horizon = tx.State.Horizon
 	})
 	return fmt.Sprint("horizon trails by ", start.Add(s.monotonic).Sub(time.UnixMilli(horizon)))
@@ -191,7 +197,7 @@ func (s *script) pass(words []string) string {
 func (s *script) command(tx *catalog.Tx, words []string) (string, error) {
 	switch words[0] {
 	case "add": // TOKEN PARENT LAYER...
-		added, err := tx.Add(catalog.Add{Request: s.request(words), Parent: s.layers[words[2]], Specs: make([]catalog.Spec, len(words)-3)})
+		added, err := tx.Add(catalog.Add{Request: s.request(words), Parent: s.layers[words[2]], Specs: make([]schema.Spec, len(words)-3)})
 		for i, l := range added.Layers {
 			if was, named := s.layers[words[3+i]]; named && was != l.ID {
 				return "executed twice", nil
@@ -227,23 +233,23 @@ func (s *script) command(tx *catalog.Tx, words []string) (string, error) {
 	case "confirm":
 		tx.Confirm(s.doomed)
 	case "adopt":
-		tx.NoteObject(s.layers[words[1]], 0)
+		recovery.NoteObject(tx, s.layers[words[1]], 0)
 	case "fence":
 		_, err := tx.Fence(s.holder, "")
 		return "ok", err
 	case "drain":
 		tx.Drain(100)
 	case "pause":
-		tx.Pause("test")
+		recovery.Pause(tx, "test")
 	case "resume":
-		tx.Resume()
+		recovery.Resume(tx)
 	default:
 		s.t.Fatalf("no such command: %q", words)
 	}
 	return "ok", nil
 }
 
-func (s *script) held(name string, hold catalog.Hold, err error) (string, error) {
+func (s *script) held(name string, hold schema.Hold, err error) (string, error) {
 	if err != nil {
 		return "", err
 	}

@@ -1,59 +1,14 @@
 package catalog
 
-import (
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/ids"
-)
+import "github.com/tidemark/tidemark/internal/catalog/schema"
 
-// Rows are a shard's rows with every earlier decision applied, committed or
-// not. Nothing may be written during a scan. Put keeps the value.
-type Rows interface {
-	engine.Reader
-	Put(key, value []byte)
-	Delete(key []byte)
-}
-
-// Env is all that a rule knows of the world. Times are in milliseconds.
-type Env struct {
-	Shard  ids.Shard
-	Now    int64 // the wall clock, which may be wild
-	Uptime int64 // monotonic, since the arbiter took its epoch
-	Window int64 // the token window
-
-	Backlog float64 // how many decisions have lately been waiting for a commit
-
-	FullMarkOnly bool // dropping a hold or a head proposes nothing
-}
-
-// A Tx is one decision. If its Err is not nil afterwards, its writes and its
-// changes to the state must be undone. Otherwise they must be kept, even if
-// the rule returned a refusal, and nothing that the rule returned may be told
-// to anyone until they are committed (I2).
+// A Tx is one decision, and each rule is a method of it. The arbiter runs a shard's
+// decisions one after another, so nothing changes between a rule's reads and its writes (I1).
 type Tx struct {
-	View
-	State *State
-	// Actor says who asked for the decision. It is stored for the audit record, and no rule reads it.
-	Actor string
-	// NoRoom is shard 0's refusal to reserve room in a quota for this request, if it has refused.
-	NoRoom *tenants.Exceeded
-
-	env    Env
-	writes Rows
+	schema.Tx
 }
 
 // NewTx starts a decision.
-func NewTx(rows Rows, state *State, env Env) *Tx {
-	return &Tx{View: View{shard: env.Shard, rows: rows}, State: state, env: env, writes: rows}
+func NewTx(rows schema.Rows, state *schema.State, env schema.Env) *Tx {
+	return &Tx{Tx: schema.NewTx(rows, state, env)}
 }
-
-// Abort makes the decision fail, so that it is undone.
-func (tx *Tx) Abort(err error) { tx.fail(err) }
-
-func (tx *Tx) put(k key, r row) { tx.writes.Put(k, encode(r)) }
-func (tx *Tx) mark(k key)       { tx.writes.Put(k, nil) }
-func (tx *Tx) remove(k key)     { tx.writes.Delete(k) }
-func (tx *Tx) putLayer(l Layer) { tx.put(layerKey(l.ID.Serial), &l) }
-
-// Now returns the wall clock, in Unix milliseconds.
-func (tx *Tx) Now() int64 { return tx.env.Now }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/chore"
 )
 
@@ -23,6 +24,6 @@ func (c *Collector) Brake() chore.Chore {
 // that an alarm which has ended cannot undo a resume.
 func (c *Collector) heed(tx *catalog.Tx) {
 	if trouble := c.Trouble(); trouble != nil {
-		tx.Pause("alarm: " + trouble.Error())
+		recovery.Pause(tx, "alarm: "+trouble.Error())
 	}
 }

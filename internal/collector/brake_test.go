@@ -11,6 +11,10 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/synthetic"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -42,7 +46,7 @@ func (*littered) ListEach(_ context.Context, from []store.Cursor) []store.Listin
 
 func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true, nil }
 
-func (*littered) Present(context.Context, []catalog.Layer) (catalog.Verdicts, error) { return nil, nil }
+func (*littered) Present(context.Context, []schema.Layer) (catalog.Verdicts, error) { return nil, nil }
 
 // A promptOwner writes the record whenever it is asked what that covers.
 type promptOwner struct {
@@ -69,9 +73,9 @@ func withGarbage(t *testing.T, trouble error) *Collector {
 	}
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
 		catalogtest.Own(tx)
-		tx.Found("secret", 1)
+		registry.Found(tx, "secret", 1)
 		tx.AdvanceHorizon()
-		_, err = tx.LoadFiller(catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]catalog.Filler, 1), catalog.LinkAnswer{})
+		_, err = synthetic.Load(tx, catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]synthetic.Layer, 1), catalog.LinkAnswer{})
 	}))
 	must(t, err)
 	_, err = (&mark{Collector: c}).step(t.Context())
@@ -88,8 +92,8 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 		if paused := c.Arbiter.Committed().State().Paused; paused != "alarm: replicas differ" {
 			t.Errorf("after %s, the pause is %q", name, paused)
 		}
-		must(t, c.do(t.Context(), (*catalog.Tx).Resume))
-		if len(c.Arbiter.Committed().Doomed(c.Owner.Covered(), catalog.From(0), 1).Doomed) > 0 {
+		must(t, c.do(t.Context(), recovery.Resume))
+		if len(c.Arbiter.Committed().Doomed(c.Owner.Covered(), schema.From(0), 1).Doomed) > 0 {
 			t.Errorf("%s has condemned a layer", name)
 		}
 	}
@@ -102,7 +106,7 @@ func TestOnlyALayerThatIsStillSealedRaisesTheAlarm(t *testing.T) {
 		view := c.Arbiter.Committed()
 		read, _ := view.Layers(0, 1)
 		if condemned {
-			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(catalog.From(0), 1)) }))
+			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(schema.From(0), 1)) }))
 		}
 		must(t, c.reportMissing(t.Context(), read, catalog.Verdicts{read[0].ID: false}))
 		state := view.State()

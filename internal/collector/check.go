@@ -11,6 +11,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -76,7 +78,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 // noteMissing reports every layer that is known to be missing, however it was found.
 func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
-	for missing := view.MissingLayers(ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
+	for missing := recovery.MissingLayers(view.View, ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
 		for _, id := range missing {
 			if id.Shard == c.Shard {
 				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
@@ -84,7 +86,7 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 				Note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))
 			}
 		}
-		missing = view.MissingLayers(missing[len(missing)-1], c.Sizes.Page)
+		missing = recovery.MissingLayers(view.View, missing[len(missing)-1], c.Sizes.Page)
 	}
 	return view.Err()
 }
@@ -92,7 +94,7 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 // checkUsage pauses nothing, because no deletion rests on a count.
 func (c *Collector) checkUsage(report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
-	problems := view.RecountUsage()
+	problems := inspect.RecountUsage(view.View)
 	if view.Err() != nil {
 		return view.Err()
 	}
@@ -105,12 +107,12 @@ func (c *Collector) checkUsage(report *api.CheckResponse) error {
 func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	for after := []byte(nil); ctx.Err() == nil; {
-		suspects, last := view.AuditPage(after, c.Sizes.Page)
+		suspects, last := inspect.CheckPage(view.View, after, c.Sizes.Page)
 		for _, key := range suspects {
 			problem, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (string, error) {
-				problem := tx.Audit(key)
+				problem := inspect.CheckRow(&tx.View, key)
 				if problem != "" {
-					tx.Pause("alarm: " + problem)
+					recovery.Pause(tx, "alarm: "+problem)
 				}
 				return problem, nil
 			})
@@ -139,7 +141,7 @@ func Note(report *api.CheckResponse, problem string) {
 func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, error) {
 	const countLimit = 100_000
 	view := c.Arbiter.Committed()
-	backlog := view.Backlog(countLimit)
+	backlog := inspect.ReadBacklog(view.View, countLimit)
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
@@ -152,7 +154,7 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
 			FullMarks: s.Mark.Finished, LastMarkMs: s.Mark.LastMillis, MarkedLayers: s.Mark.Seen,
 			Losses: &api.Losses{
-				MissingLayers: s.Losses.Missing + s.Losses.Alarms, FoundBefore: s.FoundBefore(),
+				MissingLayers: s.Losses.Missing + s.Losses.Alarms, FoundBefore: recovery.FoundBefore(s),
 				UnaccountedObjects: s.Losses.Unaccounted, UnaccountedBytes: s.Losses.UnaccountedBytes,
 			},
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
@@ -24,7 +25,7 @@ type Store interface {
 	Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error)
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
-	Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // An Owner keeps the shard's ownership record, as package ownership does.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -19,11 +20,11 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 // expire drops the token records and tombstones that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	// It takes a page of tokens for each commit, or it could not keep up with a hot shard.
-	c.Arbiter.Committed().PrepareExpiry(c.Sizes.Page)
-	c.Arbiter.Committed().PrepareForget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
+	c.Arbiter.Committed().PrefetchExpiry(c.Sizes.Page)
+	expiry.PrefetchTombstones(c.Arbiter.Committed(), c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
 		tokens := tx.ExpireTokens(c.Sizes.Page)
-		tombstones := tx.Forget(c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
+		tombstones := expiry.ForgetTombstones(tx, c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 		return tokens || tombstones
 	})
 	return restUnless(more, slowRest/4), err

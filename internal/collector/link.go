@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -24,7 +25,7 @@ type unlink struct {
 
 func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	view := u.Arbiter.Committed()
-	page := view.DyingLinks(u.Owner.Covered(), catalog.From(u.after), u.Sizes.Batch)
+	page := view.DyingLinks(u.Owner.Covered(), schema.From(u.after), u.Sizes.Batch)
 	if page.Uncovered {
 		u.Owner.Ask()
 	}
@@ -108,7 +109,7 @@ func (s *settle) step(ctx context.Context) (time.Duration, error) {
 	}
 	return 0, s.do(ctx, func(tx *catalog.Tx) {
 		for _, token := range settled {
-			tx.SettleForward(ids.Token(token))
+			tx.DropForward(ids.Token(token))
 		}
 	})
 }

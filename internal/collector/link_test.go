@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/synthetic"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -37,7 +39,7 @@ func TestLinksThatKeepFailingDoNotBlockTheRest(t *testing.T) {
 		}
 		u := &unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}
 		dying := func() int {
-			return len(c.Arbiter.Committed().DyingLinks(c.Owner.Covered(), catalog.From(0), 2*links).Links)
+			return len(c.Arbiter.Committed().DyingLinks(c.Owner.Covered(), schema.From(0), 2*links).Links)
 		}
 		if dying() != links {
 			t.Fatalf("%d links are dying at the start", dying())
@@ -61,7 +63,7 @@ func TestLinksThatKeepFailingDoNotBlockTheRest(t *testing.T) {
 // abandonLink makes a link to parent, and has it die because its token has expired there.
 func abandonLink(tx *catalog.Tx, parent ids.Layer) {
 	request := catalog.Request{Token: ids.NewToken()}
-	_, err := tx.LoadFiller(request, parent, nil, catalog.LinkAnswer{})
+	_, err := synthetic.Load(tx, request, parent, nil, catalog.LinkAnswer{})
 	need, _ := errors.AsType[catalog.NeedLink](err)
-	_, _ = tx.LoadFiller(request, parent, nil, catalog.LinkAnswer{Token: need.Token})
+	_, _ = synthetic.Load(tx, request, parent, nil, catalog.LinkAnswer{Token: need.Token})
 }

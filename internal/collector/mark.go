@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
 )
 
 // checkpointEvery is how many pages a new leader may have to read again.
@@ -39,7 +40,7 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	m.resumed = true
-	for tips := range slices.Chunk(page.Tips, m.Sizes.Batch) {
+	for tips := range slices.Chunk(page.Leaves, m.Sizes.Batch) {
 		place, err := arbiter.Decide(ctx, m.Arbiter, arbiter.Background, func(tx *catalog.Tx) (uint64, error) { return tx.Propose(tips), nil })
 		if err != nil {
 			return 0, err
@@ -66,13 +67,13 @@ const examples = 100
 
 // DryRun marks every page, changes nothing, and says what would be reclaimed.
 func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error) {
-	report, garbage := &api.DryRunMarkResponse{}, catalog.Garbage{}
+	report, garbage := &api.DryRunMarkResponse{}, inspect.Garbage{}
 	view := c.Arbiter.Committed()
 	for after := uint64(0); ctx.Err() == nil; {
 		page := view.Mark(after, c.Sizes.Page)
 		report.Scanned += int64(page.Seen)
-		for _, tip := range page.Tips {
-			for _, l := range view.Trace(tip, garbage) {
+		for _, tip := range page.Leaves {
+			for _, l := range inspect.Trace(view.View, tip, garbage) {
 				report.GarbageLayers++
 				report.GarbageBytes += l.Spec.Size
 				if len(report.Examples) < examples {

@@ -8,6 +8,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -19,8 +21,8 @@ const lookAtOnce = 256
 // each one. Its progress outlasts errors and failovers.
 type lookForLayers struct {
 	*Collector
-	unasked []catalog.Layer // of the present page
-	through uint64          // the end of that page, or 0 if it is the last
+	unasked []schema.Layer // of the present page
+	through uint64         // the end of that page, or 0 if it is the last
 	inPage  bool
 }
 
@@ -28,17 +30,17 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	if !l.inPage {
 		view := l.Arbiter.Committed()
 		state := view.State()
-		if state.Recovery.Walked() {
+		if state.Recovery.Scanned() {
 			return time.Hour, view.Err() // the next recovery has an epoch of its own
 		}
-		if !state.MayWalk() {
+		if !recovery.MayScan(&state) {
 			return pollRest, nil
 		}
 		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
 		if view.Err() != nil {
 			return 0, view.Err()
 		}
-		l.unasked = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State != catalog.Sealed || l.Filler })
+		l.unasked = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State != schema.Sealed || l.Synthetic })
 		l.through = last
 		l.inPage = true
 	}
@@ -48,12 +50,12 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	l.inPage = false
 	through := l.through
 	return 0, l.do(ctx, func(tx *catalog.Tx) {
-		if tx.State.Recovery.Walked() || !tx.State.MayWalk() {
+		if tx.State.Recovery.Scanned() || !recovery.MayScan(tx.State) {
 			return // this is a repetition, or an operator's takeover has begun another recovery
 		}
 		tx.Checkpoint(&tx.State.Reconcile, through, 0)
 		if through == 0 {
-			tx.Walked()
+			recovery.FinishScan(tx)
 		}
 	})
 }
@@ -65,7 +67,7 @@ func (l *lookForLayers) askSome(ctx context.Context) error {
 	if err := l.reportMissing(ctx, some, verdicts); err != nil {
 		return err
 	}
-	l.unasked = slices.DeleteFunc(l.unasked, func(layer catalog.Layer) bool {
+	l.unasked = slices.DeleteFunc(l.unasked, func(layer schema.Layer) bool {
 		_, answered := verdicts[layer.ID]
 		return answered
 	})
@@ -77,7 +79,7 @@ func (l *lookForLayers) askSome(ctx context.Context) error {
 
 // reportMissing takes layers that were seen sealed. One is missing if the store has
 // since denied it, and the arbiter then still has it as sealed.
-func (c *Collector) reportMissing(ctx context.Context, layers []catalog.Layer, verdicts catalog.Verdicts) error {
+func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, verdicts catalog.Verdicts) error {
 	var denied []ids.Layer
 	for _, l := range layers {
 		if present, answered := verdicts[l.ID]; answered && !present {
@@ -89,7 +91,7 @@ func (c *Collector) reportMissing(ctx context.Context, layers []catalog.Layer, v
 	}
 	missing, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (missing []ids.Layer, _ error) {
 		for _, id := range denied {
-			if tx.ReportMissing(id) {
+			if recovery.ReportMissing(tx, id) {
 				missing = append(missing, id)
 			}
 		}
@@ -106,7 +108,7 @@ func (c *Collector) reportMissing(ctx context.Context, layers []catalog.Layer, v
 type lookAgain struct {
 	*Collector
 	after ids.Layer
-	known catalog.Losses
+	known schema.Losses
 	rest  time.Duration
 	due   time.Duration // what is left of that rest
 }
@@ -140,11 +142,11 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 // is zero at the end. Package settle asks about those of other shards.
 func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
 	view := c.Arbiter.Committed()
-	missing := view.MissingLayers(after, lookAtOnce)
+	missing := recovery.MissingLayers(view.View, after, lookAtOnce)
 	if len(missing) == lookAtOnce {
 		next = missing[lookAtOnce-1]
 	}
-	var own []catalog.Layer
+	var own []schema.Layer
 	for _, id := range missing {
 		if l, err := view.Layer(id); err == nil {
 			own = append(own, l)
@@ -157,7 +159,7 @@ func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Laye
 	return next, c.do(ctx, func(tx *catalog.Tx) {
 		for _, l := range own {
 			if verdicts[l.ID] {
-				tx.ReportSeen(l.ID)
+				recovery.ReportSeen(tx, l.ID)
 			}
 		}
 	})
@@ -166,7 +168,7 @@ func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Laye
 // AcceptLoss gives up one page of what an operator was shown.
 func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	// An object may have been put back since the operator was shown it.
-	if after, missing := catalog.MissingAfter(req.From); missing {
+	if after, missing := recovery.MissingAfter(req.From); missing {
 		if _, err := c.recheck(ctx, after); err != nil {
 			return nil, err
 		}
@@ -175,12 +177,12 @@ func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) 
 		if err := tx.State.Serving(); err != nil {
 			return nil, err
 		}
-		if !tx.State.Recovery.Walked() {
-			return nil, catalog.ErrSettling
+		if !tx.State.Recovery.Scanned() {
+			return nil, schema.ErrRecovering
 		}
-		if !tx.State.Showed(req.FoundBefore) {
+		if !recovery.Showed(tx.State, req.FoundBefore) {
 			return nil, api.Errorf(api.InvalidArgument, "the shard was not settled when it showed its findings, or has restarted since; run the command again")
 		}
-		return &api.AcceptLossResponse{Next: tx.AcceptLoss(req.FoundBefore, req.From, c.Sizes.Batch)}, nil
+		return &api.AcceptLossResponse{Next: recovery.AcceptLoss(tx, req.FoundBefore, req.From, c.Sizes.Batch)}, nil
 	})
 }

@@ -23,7 +23,7 @@ func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
 		view := r.Arbiter.Committed()
 		state := view.State()
 		// A young shard has few objects, and the pass over all of them is quick.
-		if state.Recent.From == 0 || state.Serving() != nil || !state.Recovery.Walked() {
+		if state.Recent.From == 0 || state.Serving() != nil || !state.Recovery.Scanned() {
 			return rest, view.Err()
 		}
 		r.walk = newWalk(r.Collector, state.Recent.From-1, state)

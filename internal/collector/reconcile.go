@@ -23,7 +23,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	if state.Serving() != nil || !state.Recovery.Walked() {
+	if state.Serving() != nil || !state.Recovery.Scanned() {
 		return 4 * pollRest, nil
 	}
 	if r.walk == nil {

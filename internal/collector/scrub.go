@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -17,8 +19,8 @@ import (
 
 // Reader is the part of store.Layers that reads layers back.
 type Reader interface {
-	ReadTails(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
-	ReadAll(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // A Scrubber reads sealed layers back, because neither a listing nor a HEAD
@@ -30,7 +32,7 @@ type Scrubber struct {
 	unreadable unreadable
 }
 
-type readFunc func(context.Context, []catalog.Layer) (catalog.Verdicts, error)
+type readFunc func(context.Context, []schema.Layer) (catalog.Verdicts, error)
 
 const (
 	// denialsForLoss is how often in a row the store must deny a layer before
@@ -47,7 +49,7 @@ const (
 
 // A probe is the reading of one layer, which may take several tries.
 type probe struct {
-	layer      catalog.Layer
+	layer      schema.Layer
 	intact     bool
 	denials    int
 	unanswered int
@@ -60,7 +62,7 @@ func (p *probe) done() bool       { return p.intact || p.lost() || p.unreadable(
 
 // try asks the store once about each of the layers.
 func try(ctx context.Context, read readFunc, probes []*probe) {
-	layers := make([]catalog.Layer, len(probes))
+	layers := make([]schema.Layer, len(probes))
 	for i, p := range probes {
 		layers[i] = p.layer
 	}
@@ -87,7 +89,7 @@ func try(ctx context.Context, read readFunc, probes []*probe) {
 func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
 	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool {
 		// After a restore, missing layers are expected, and recovery deals with them.
-		return tx.State.Recovery.Walked() && tx.ReportLost(id)
+		return tx.State.Recovery.Scanned() && recovery.ReportLost(tx, id)
 	})
 	if lost {
 		s.Log.Error("alarm: the bytes of a sealed layer are missing or damaged", "layer", id)
@@ -97,10 +99,10 @@ func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
 
 // storedLayers returns a page of the layers that should have objects, and
 // where the next page begins, which is 0 at the end.
-func (s *Scrubber) storedLayers(after uint64) ([]catalog.Layer, uint64, error) {
+func (s *Scrubber) storedLayers(after uint64) ([]schema.Layer, uint64, error) {
 	view := s.Arbiter.Committed()
 	layers, last := view.Layers(after, s.Sizes.Page)
-	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State != catalog.Sealed || l.Filler })
+	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State != schema.Sealed || l.Synthetic })
 	return layers, last, view.Err()
 }
 
@@ -179,12 +181,12 @@ func (s *Scrubber) Chores() []chore.Chore {
 		{Name: "try unreadable layers again", Step: s.retryUnreadable},
 	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
-		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(catalog.Layer) float64 { return 1 / rate }}
+		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(schema.Layer) float64 { return 1 / rate }}
 		chores = append(chores, chore.Chore{Name: "scrub the ends of objects", Step: pass.step})
 	}
 	if rate := s.Config.ScrubMiB; rate > 0 {
 		// A small layer counts as 1 MiB, which bounds the rate of requests.
-		cost := func(l catalog.Layer) float64 { return max(float64(l.Spec.Size)/(1<<20), 1) / rate }
+		cost := func(l schema.Layer) float64 { return max(float64(l.Spec.Size)/(1<<20), 1) / rate }
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadAll, cost: cost}
 		chores = append(chores, chore.Chore{Name: "scrub whole layers", Step: pass.step})
 	}
@@ -200,18 +202,18 @@ type reread struct {
 
 func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	view := r.Arbiter.Committed()
-	missing := view.MissingLayers(r.after, 1)
+	missing := recovery.MissingLayers(view.View, r.after, 1)
 	if len(missing) == 0 {
 		r.after = ids.Layer{}
 		return max(r.Config.ReconcileRest/10, slowRest), view.Err()
 	}
 	id := missing[0]
 	layer, err := view.Layer(id)
-	if err != nil || !view.Damaged(id) {
+	if err != nil || !recovery.Damaged(view.View, id) {
 		r.after = id
 		return 0, view.Err()
 	}
-	verdicts, err := r.Reader.ReadAll(ctx, []catalog.Layer{layer})
+	verdicts, err := r.Reader.ReadAll(ctx, []schema.Layer{layer})
 	if errors.Is(err, store.ErrUnfinished) {
 		return 0, nil
 	}
@@ -219,20 +221,20 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	if !verdicts[id] {
 		return pollRest, nil
 	}
-	return 0, r.do(ctx, func(tx *catalog.Tx) { tx.ReportIntact(id) })
+	return 0, r.do(ctx, func(tx *catalog.Tx) { recovery.ReportIntact(tx, id) })
 }
 
 // A scrub goes round a shard's layers, one at a time.
 type scrub struct {
 	*Scrubber
 	read readFunc
-	cost func(catalog.Layer) (seconds float64) // how long to rest after a layer
+	cost func(schema.Layer) (seconds float64) // how long to rest after a layer
 
 	begun   bool
-	after   uint64          // where the next page begins
-	whole   bool            // this pass began at the first layer
-	page    []catalog.Layer // what is left of the present page
-	ending  bool            // that page is the last
+	after   uint64         // where the next page begins
+	whole   bool           // this pass began at the first layer
+	page    []schema.Layer // what is left of the present page
+	ending  bool           // that page is the last
 	current *probe
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 )
 
@@ -27,13 +28,13 @@ type sweep struct {
 	taken   uint64           // the last place in the delete queue that a sweeper has taken
 	deleted []catalog.Doomed // layers whose parents may be waiting for a sweeper
 
-	again catalog.Span // what deleteAgain has left of its pass
-	aged  uint64       // taken, as it was when that pass began
+	again schema.Span // what deleteAgain has left of its pass
+	aged  uint64      // taken, as it was when that pass began
 }
 
 func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	proposals := view.Proposals(catalog.From(s.checked), s.Sizes.Batch)
+	proposals := view.Proposals(schema.From(s.checked), s.Sizes.Batch)
 	if len(proposals) == 0 || view.Err() != nil {
 		return pollRest, view.Err()
 	}
@@ -86,7 +87,7 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 	doomed := view.DoomedParents(covered, children)
 	var page catalog.DoomedPage
 	if len(doomed) == 0 {
-		page = view.Doomed(covered, catalog.From(s.taken), s.Sizes.Batch)
+		page = view.Doomed(covered, schema.From(s.taken), s.Sizes.Batch)
 		s.taken = max(s.taken, page.Last)
 		if page.Uncovered {
 			// Otherwise each look would wade through all the entries that earlier epochs have deleted.
@@ -109,7 +110,7 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	page := view.Doomed(s.Owner.Covered(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
-		s.again = catalog.Span{Through: s.aged}
+		s.again = schema.Span{Through: s.aged}
 		s.aged = s.taken
 		s.mu.Unlock()
 		s.condemned.Ring() // in case a pause has ended, or a stray was adopted

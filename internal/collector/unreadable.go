@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // maxUnreadable bounds the list. While the whole store is down, every layer would join it.
@@ -66,7 +66,7 @@ func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	needed := err == nil && row.State == catalog.Sealed
+	needed := err == nil && row.State == schema.Sealed
 	if needed {
 		try(ctx, l.read, []*probe{&l.probe})
 	}

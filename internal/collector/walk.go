@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -49,7 +51,7 @@ type findings struct {
 	rest                    time.Duration // before the next page, for a walk that is in no hurry
 }
 
-func newWalk(c *Collector, after uint64, state catalog.State) *walk {
+func newWalk(c *Collector, after uint64, state schema.State) *walk {
 	return &walk{Collector: c, after: after, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock()}
 }
 
@@ -70,7 +72,7 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 	if last != 0 {
 		bound = min(bound, last)
 	}
-	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.State == catalog.Deleted })
+	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State == schema.Deleted })
 	bound = w.shorten(bound, layers)
 	objects := map[uint64]store.Listed{}
 	var used [ids.Spreads]int
@@ -79,7 +81,7 @@ func (w *walk) next(ctx context.Context) (findings, error) {
 			objects[spread.listed[used[i]].ID.Serial] = spread.listed[used[i]]
 		}
 	}
-	layers = slices.DeleteFunc(layers, func(l catalog.Layer) bool { return l.ID.Serial > bound })
+	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.ID.Serial > bound })
 	found, err := w.compare(ctx, layers, objects)
 	if err != nil {
 		return findings{}, err
@@ -106,9 +108,9 @@ func (w *walk) skip() {
 }
 
 // shorten ends a page early if it has too many objects that none of its layers has.
-func (w *walk) shorten(bound uint64, layers []catalog.Layer) uint64 {
+func (w *walk) shorten(bound uint64, layers []schema.Layer) uint64 {
 	hasRow := func(serial uint64) bool {
-		_, found := slices.BinarySearchFunc(layers, serial, func(l catalog.Layer, serial uint64) int { return cmp.Compare(l.ID.Serial, serial) })
+		_, found := slices.BinarySearchFunc(layers, serial, func(l schema.Layer, serial uint64) int { return cmp.Compare(l.ID.Serial, serial) })
 		return found
 	}
 	var rowless []uint64
@@ -177,15 +179,15 @@ func (w *walk) refill(ctx context.Context) error {
 }
 
 // compare takes the layers and the objects in one range of serials.
-func (w *walk) compare(ctx context.Context, layers []catalog.Layer, objects map[uint64]store.Listed) (findings, error) {
+func (w *walk) compare(ctx context.Context, layers []schema.Layer, objects map[uint64]store.Listed) (findings, error) {
 	found := findings{layers: len(layers), objects: len(objects)}
-	var doubtful []catalog.Layer
+	var doubtful []schema.Layer
 	for _, l := range layers {
 		o, listed := objects[l.ID.Serial]
 		delete(objects, l.ID.Serial)
-		if l.Filler {
+		if l.Synthetic {
 			found.filler++
-		} else if l.State == catalog.Sealed && (!listed || o.Size != l.Spec.Size) {
+		} else if l.State == schema.Sealed && (!listed || o.Size != l.Spec.Size) {
 			doubtful = append(doubtful, l)
 		}
 	}
@@ -210,7 +212,7 @@ func (w *walk) noteRowless(ctx context.Context, objects map[uint64]store.Listed,
 	view := w.Arbiter.Committed()
 	for _, serial := range slices.Sorted(maps.Keys(objects)) {
 		o := objects[serial]
-		if view.Unaccounted(o.ID) {
+		if recovery.Unaccounted(view.View, o.ID) {
 			found.unaccounted++
 			continue
 		}
@@ -227,7 +229,7 @@ func (w *walk) noteRowless(ctx context.Context, objects map[uint64]store.Listed,
 		unaccounted, err := arbiter.Decide(ctx, w.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {
 			w.heed(tx)
 			for _, o := range some {
-				if tx.NoteObject(o.ID, o.Size) {
+				if recovery.NoteObject(tx, o.ID, o.Size) {
 					count++
 				}
 			}

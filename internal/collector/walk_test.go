@@ -7,6 +7,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/synthetic"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -16,7 +19,7 @@ type denying struct {
 	strewn
 }
 
-func (*denying) Present(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (*denying) Present(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
 		verdicts[l.ID] = false
@@ -30,14 +33,14 @@ func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
 	c := withGarbage(t, nil)
 	view := c.Arbiter.Committed()
 	layers, _ := view.Layers(0, 1)
-	layers[0].Filler = false
+	layers[0].Synthetic = false
 	bucket := &denying{}
 	for serial := range uint64(5000) {
 		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
 	}
 	c.Store = bucket
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
-		tx.EnterEra(1)
+		recovery.EnterEra(tx, 1)
 		catalogtest.Own(tx)
 	}))
 	reconcileOnce(t, c, func() {})
@@ -47,7 +50,7 @@ func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
 		must(t, err)
 	}
 	state := view.State()
-	if bucket.asked != 0 || !state.Recovery.Walked() || state.Losses.Missing != 1 || state.Recovery.Layers != 0 {
+	if bucket.asked != 0 || !state.Recovery.Scanned() || state.Losses.Missing != 1 || state.Recovery.Layers != 0 {
 		t.Errorf("after %d questions about other objects, the state is %+v", bucket.asked, state)
 	}
 }
@@ -115,10 +118,10 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 	c := withGarbage(t, nil)
 	view := c.Arbiter.Committed()
 	state := view.State()
-	bucket := &strewn{serials: []uint64{7, state.NextSerial(), catalog.FirstSerial(9) + 1}}
+	bucket := &strewn{serials: []uint64{7, state.NextSerial(), schema.FirstSerial(9) + 1}}
 	c.Store = bucket
 	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
-	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), catalog.From(0), 100).Doomed) }
+	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed) }
 	reconcileOnce(t, c, func() {})
 	shown, err := c.Status(t.Context())
 	must(t, err)
@@ -126,7 +129,7 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 		t.Fatalf("%d are doomed, and the status is %v", doomed(), shown)
 	}
 
-	bucket.serials = append(bucket.serials, catalog.FirstSerial(9)+2) // nobody was shown this one
+	bucket.serials = append(bucket.serials, schema.FirstSerial(9)+2) // nobody was shown this one
 	reconcileOnce(t, c, func() {})
 	req := &api.AcceptLossRequest{FoundBefore: shown.Losses.FoundBefore}
 	for more := true; more; more = len(req.From) > 0 {
@@ -146,13 +149,13 @@ func TestALateUploadIsFoundWithoutListingTheOlderLayers(t *testing.T) {
 	for range 3 { // an hour apart
 		must(t, c.do(t.Context(), func(tx *catalog.Tx) {
 			tx.AgeRecent(0)
-			serial, _ := tx.LoadFiller(catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]catalog.Filler, 1), catalog.LinkAnswer{})
+			serial, _ := synthetic.Load(tx, catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]synthetic.Layer, 1), catalog.LinkAnswer{})
 			serials = append(serials, serial)
 			tx.Propose([]uint64{serial})
 		}))
 	}
-	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(catalog.From(0), 100)) }))
-	doomed := func() []catalog.Doomed { return view.Doomed(c.Owner.Covered(), catalog.From(0), 100).Doomed }
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(schema.From(0), 100)) }))
+	doomed := func() []catalog.Doomed { return view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed }
 	gone := doomed()
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Confirm(gone) }))
 

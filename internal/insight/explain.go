@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/panics"
 )
@@ -48,7 +48,7 @@ func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*
 	}
 	w := &walk{cluster: o.Cluster, budget: int(cmp.Or(req.Limit, defaultLimit)), seen: map[string]bool{}, holds: map[uint32][]uint64{}}
 	// So few at a time that the budget lasts to the end of the deepest chain.
-	width := max(1, w.budget/(catalog.MaxDepth+1))
+	width := max(1, w.budget/(schema.MaxDepth+1))
 	for _, layer := range chain {
 		w.push(layer, nil)
 	}
@@ -58,7 +58,7 @@ func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*
 		}
 	}
 	if len(w.found) == 0 {
-		return nil, api.Errorf(api.NotFound, "%v", catalog.UnknownLayer)
+		return nil, api.Errorf(api.NotFound, "%v", schema.UnknownLayer)
 	}
 	for _, left := range w.stack {
 		left.from.More = true

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/health"
@@ -61,7 +61,7 @@ func (n *node) fitToLead() bool {
 // noteEpochError looks at why an epoch has ended. A format that this binary cannot
 // read makes the node unfit until it restarts, since only another binary can help.
 func (n *node) noteEpochError(id ids.Shard, err error) {
-	if !errors.Is(err, catalog.ErrFormat) {
+	if !errors.Is(err, schema.ErrFormat) {
 		return
 	}
 	what := fmt.Sprintf("it cannot lead shard %d: %v", id, err)

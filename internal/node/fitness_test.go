@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/keyring"
@@ -40,7 +40,7 @@ func TestAnUnreadableFormatMakesTheNodeUnfit(t *testing.T) {
 	if got := after(errors.New("a commit timed out")); got != cluster.Unimpaired {
 		t.Errorf("after an ordinary error, the impairment is %d", got)
 	}
-	_, err := catalog.Load(futureRows{})
+	_, err := schema.Load(futureRows{})
 	if got := after(err); got != cluster.NoService || len(n.health.Problems()) != 1 {
 		t.Errorf("after %q, the impairment is %d and the problems are %v", err, got, n.health.Problems())
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
@@ -63,7 +63,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	owner := ownership.New(ownership.Options{
 		Shard: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(), Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: rand.Text(), EndEpoch: endEpoch,
-		FirstBlock: catalog.FirstBlock(n.layers.Repository()),
+		FirstBlock: schema.FirstBlock(n.layers.Repository()),
 	})
 	local := &server.Local{
 		Shard: &shard.Shard{

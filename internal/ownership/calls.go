@@ -10,11 +10,13 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // GetOwnership says whether this history owns the shard. It answers in every state.
 func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*api.Ownership, error) {
-	state, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.State, error) { return *tx.State, nil })
+	state, err := decide(ctx, o, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
 	if err != nil {
 		return nil, err
 	}
@@ -24,11 +26,11 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 	switch {
 	case state.Ownership.Foreign:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_FOREIGN
-	case errors.Is(o.failure, catalog.ErrRecordStale):
+	case errors.Is(o.failure, recovery.ErrRecordStale):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_STALE
-	case errors.Is(o.failure, catalog.ErrRecordMissing):
+	case errors.Is(o.failure, recovery.ErrRecordMissing):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_MISSING
-	case errors.Is(state.Serving(), catalog.ErrColdStart):
+	case errors.Is(state.Serving(), schema.ErrColdStart):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
 	case state.Ownership.Waiting:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_WAITING
@@ -42,7 +44,7 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 
 // problem returns what an operator should know, or nil. One false answer of the
 // store is not worth mentioning, and neither is the wait after a cold start.
-func (o *Owner) problem(state api.OwnershipState, wait catalog.Wait) *api.Problem {
+func (o *Owner) problem(state api.OwnershipState, wait schema.Wait) *api.Problem {
 	const takeOver = "run tidemark force-start, which takes the bucket over (docs/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	switch {
@@ -64,7 +66,7 @@ func (o *Owner) problem(state api.OwnershipState, wait catalog.Wait) *api.Proble
 			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
 			Advice: "if this lasts, mend the store; tidemark doctor tries it",
 		}
-	case errors.Is(o.failure, catalog.ErrMustWait) && !wait.Poll.Done && wait.Time > (periodsToWait+2)*o.Period:
+	case errors.Is(o.failure, recovery.ErrMustWait) && !wait.Poll.Done && wait.Time > (periodsToWait+2)*o.Period:
 		return &api.Problem{
 			Kind:   "record_waits_for_shards",
 			What:   fmt.Sprintf("it has started cold, and deletes nothing until it has heard from every shard; it is waiting for shard %d", wait.Poll.Shard),
@@ -78,7 +80,7 @@ func (o *Owner) problem(state api.OwnershipState, wait catalog.Wait) *api.Proble
 			What:   "its ownership record is gone from a bucket, so it deletes nothing, and will grant nothing after a cold start",
 			Advice: "find out who deleted it, make sure that no other cluster uses the bucket, and " + takeOver,
 		}
-	case !errors.Is(o.failure, catalog.ErrMustWait):
+	case !errors.Is(o.failure, recovery.ErrMustWait):
 		return &api.Problem{
 			Kind:   "record_unwritten",
 			What:   fmt.Sprintf("it deletes nothing, because it has not been able to write its ownership record for %v (%v)", unwritten, o.failure),
@@ -99,7 +101,7 @@ func (o *Owner) reason() error {
 // it is. It does not wait for one that has gone missing, which only a takeover can mend.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
 	err := o.round(ctx)
-	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) || errors.Is(err, catalog.ErrRecordMissing) {
+	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
 		return nil
 	}
 	return err
@@ -137,7 +139,7 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 	defer o.EndEpoch(errTakenOver)
 	o.Log.Warn("taking over the bucket, on an operator's word", "records", req.Records)
 	return decide(ctx, o, func(tx *catalog.Tx) (*api.TakeOverResponse, error) {
-		tx.TakeOver(req.Records)
+		recovery.TakeOver(tx, req.Records)
 		return &api.TakeOverResponse{}, nil
 	})
 }
@@ -154,7 +156,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	o.mu.Unlock()
 	o.Ask() // so that the chore notices if the shard runs on
 	reply, err := decide(ctx, o, func(tx *catalog.Tx) (*api.WriteFinalRecordResponse, error) {
-		tx.StopGranting()
+		recovery.StopGranting(tx)
 		return &api.WriteFinalRecordResponse{}, nil
 	})
 	if err != nil {
@@ -165,7 +167,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	const attempts = 3
 	for range attempts {
 		err = o.round(ctx)
-		if err == nil || o.wroteFinal.Load() || errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+		if err == nil || o.wroteFinal.Load() || errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
 			return reply, nil
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -25,7 +27,7 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	if lowest, due := state.WantsSerials(o.hasBlock); due {
-		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock), state.Recovery.Unsettled())
+		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock), state.Recovery.Recovering())
 	}
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
 		return 0, o.claimHolders(ctx, lowest)
@@ -44,7 +46,7 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	if err != nil {
 		return err
 	}
-	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return tx.TakeSerials(block, o.FirstBlock), nil })
+	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.TakeSerials(tx, block, o.FirstBlock), nil })
 	o.hasBlock = o.hasBlock || taken
 	return err
 }
@@ -55,7 +57,7 @@ func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, err
 	for {
 		from := make([]store.Cursor, ids.Spreads)
 		for spread := range from {
-			from[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: catalog.FirstSerial(lowest) - 1}, Spread: spread}
+			from[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: schema.FirstSerial(lowest) - 1}, Spread: spread}
 		}
 		above := lowest
 		for _, page := range o.Store.ListEach(ctx, from) {
@@ -63,7 +65,7 @@ func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, err
 				return 0, page.Err
 			}
 			for _, object := range page.Listed {
-				above = max(above, catalog.BlockOf(object.ID.Serial)+1)
+				above = max(above, schema.BlockOf(object.ID.Serial)+1)
 			}
 		}
 		if above == lowest {
@@ -79,7 +81,7 @@ func (o *Owner) claimHolders(ctx context.Context, lowest uint32) error {
 		return err
 	}
 	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
-		tx.TakeHolders(block)
+		recovery.TakeHolders(tx, block)
 		return struct{}{}, nil
 	})
 	return err

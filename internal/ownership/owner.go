@@ -1,7 +1,7 @@
 // Package ownership keeps a shard's ownership records in the buckets, and claims
 // its blocks of IDs there. That is what keeps a copy of the catalog, or an old one,
-// from deleting live data (I14, I15). The rules are in catalog/ownership.go and
-// catalog/serials.go; this package carries out their reads and writes. It starts no
+// from deleting live data (I14, I15). The rules are in catalog/recovery (ownership.go and
+// blocks.go); this package carries out their reads and writes. It starts no
 // goroutine and never sleeps, so the simulation can run it.
 package ownership
 
@@ -16,6 +16,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -128,7 +130,7 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 		return rest, nil
 	}
 	err := o.round(ctx)
-	if errors.Is(err, catalog.ErrMustWait) || errors.Is(err, catalog.ErrForeign) {
+	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
 		err = nil // both last for a while, and GetOwnership reports them
 	}
 	return o.Period / writesPerPeriod, err
@@ -140,7 +142,7 @@ func (o *Owner) untilRound() time.Duration {
 	defer o.mu.Unlock()
 	now := o.Clock.Monotonic()
 	interval := o.Period
-	if o.wanted || o.failure != nil && !errors.Is(o.failure, catalog.ErrForeign) {
+	if o.wanted || o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
 		interval = o.Period / writesPerPeriod
 	}
 	if rest := o.triedAt + interval - now; o.tried && rest > 0 {
@@ -169,7 +171,7 @@ func (o *Owner) round(ctx context.Context) error {
 	covered, err := o.replaceRecords(ctx)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if errors.Is(err, catalog.ErrForeign) && !errors.Is(o.failure, catalog.ErrForeign) {
+	if errors.Is(err, schema.ErrForeign) && !errors.Is(o.failure, schema.ErrForeign) {
 		o.Log.Error("alarm: another history of this shard owns the bucket; this one neither grants nor deletes", "records", o.values)
 	}
 	o.failure = err
@@ -188,7 +190,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	if err != nil {
 		return catalog.Covered{}, err
 	}
-	reading := catalog.Reading{
+	reading := recovery.Reading{
 		Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(),
 		WrittenBefore: written,
 		Wait:          wait.Number, Waited: waited, LongEnough: waited >= periodsToWait*o.Period,
@@ -196,9 +198,9 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	o.mu.Lock()
 	o.values = reading.Values
 	o.mu.Unlock()
-	write, err := decide(ctx, o, func(tx *catalog.Tx) (catalog.RecordWrite, error) { return tx.JudgeRecords(reading) })
+	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, err)
-	if errors.Is(err, catalog.ErrMustWait) {
+	if errors.Is(err, recovery.ErrMustWait) {
 		o.polls.Ring()
 	}
 	o.claims.Ring() // a claim waits for this verdict
@@ -212,17 +214,17 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 		o.wroteFinal.Store(true)
 	}
 	defer o.claims.Ring() // and at founding, for the write
-	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return tx.RecordWritten(write), nil })
+	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })
 }
 
 // noteStaleness acts on a verdict. The other nodes may have the right buckets, so a stale
 // record is this node's problem and is not kept in the catalog.
 func (o *Owner) noteStaleness(read []store.Record, verdict error) {
 	switch {
-	case errors.Is(verdict, catalog.ErrRecordStale):
+	case errors.Is(verdict, recovery.ErrRecordStale):
 		o.rightBuckets.Store(false)
 		o.Store.NoteStale(o.Shard, read)
-	case verdict == nil, errors.Is(verdict, catalog.ErrMustWait):
+	case verdict == nil, errors.Is(verdict, recovery.ErrMustWait):
 		o.rightBuckets.Store(true)
 		o.Store.NoteStale(o.Shard, nil)
 	default:
@@ -241,7 +243,7 @@ func Values(records []store.Record) []string {
 
 // timeWaited adds this epoch's time to what earlier epochs have committed. They do not
 // overlap, since each counts from after its first commit until before its last.
-func (o *Owner) timeWaited(wait catalog.Wait) time.Duration {
+func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.Clock.Monotonic()

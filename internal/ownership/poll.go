@@ -7,11 +7,13 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// poll asks each other shard, once, whether it is confirmed (catalog/wait.go). It stays
+// poll asks each other shard, once, whether it is confirmed (catalog/recovery/wait.go). It stays
 // with a shard until that says so, because one that does not answer may be the one that would not.
 // After a cold start, the search comes first.
 func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
@@ -39,7 +41,7 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 	if err != nil || !answer.Confirmed {
 		return soon, err
 	}
-	return 0, o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.AdvancePoll(own, nil, answer.Shards) })
+	return 0, o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.AdvancePoll(tx, own, nil, answer.Shards) })
 }
 
 // search takes one step in looking for traces of lost commits. Old disks that lack only
@@ -48,7 +50,7 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 // which repeats its pin, and so gets its hold back if the parent is still there.
 //
 // It runs during the wait and not after it, because nothing is condemned until it ends.
-func (o *Owner) search(ctx context.Context, own catalog.Ownership) error {
+func (o *Owner) search(ctx context.Context, own schema.Ownership) error {
 	if own.Unissued != 0 {
 		return o.listBucket(ctx, own.Unissued)
 	}
@@ -62,9 +64,9 @@ func (o *Owner) search(ctx context.Context, own catalog.Ownership) error {
 	}
 	return o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) {
 		for _, link := range answer.Broken {
-			tx.NoteBrokenLink(ids.Layer{Shard: o.Shard, Serial: link.ParentSerial})
+			recovery.NoteBrokenLink(tx, ids.Layer{Shard: o.Shard, Serial: link.ParentSerial})
 		}
-		tx.AdvancePoll(own, answer.Next, answer.Shards)
+		recovery.AdvancePoll(tx, own, answer.Next, answer.Shards)
 	})
 }
 
@@ -75,8 +77,8 @@ func (o *Owner) listBucket(ctx context.Context, unissued uint64) error {
 	if err != nil {
 		return err
 	}
-	found := lowest != 0 && catalog.BlockOf(lowest) == catalog.BlockOf(unissued)
-	return o.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.NoteListing(unissued, found) })
+	found := lowest != 0 && schema.BlockOf(lowest) == schema.BlockOf(unissued)
+	return o.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { recovery.NoteListing(tx, unissued, found) })
 }
 
 // firstListed returns the lowest serial, from one on, that has an object in a listing, or 0.

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -45,7 +45,7 @@ func NewSigner(secret string, repository ids.Repository, now func() time.Time) *
 
 // Sign returns a proof of a hold that its shard has just confirmed. It has the
 // time, what determines the objects of each layer, and a MAC that covers the hold's ID too.
-func (s *Signer) Sign(hold ids.Hold, chain []catalog.Entry) []byte {
+func (s *Signer) Sign(hold ids.Hold, chain []schema.Entry) []byte {
 	body := make([]byte, 0, 64+12*len(chain))
 	body = binary.AppendVarint(body, s.now().Unix())
 	var previous uint64
@@ -69,7 +69,7 @@ func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
 }
 
 // Check returns the chain that a proof was signed for, without its kinds and checksums.
-func (s *Signer) Check(hold ids.Hold, proof []byte) ([]catalog.Entry, error) {
+func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
 	size := len(proof) - sha256.Size
 	if size < 1 || !hmac.Equal(proof[size:], s.mac(hold, proof[:size])) {
 		return nil, ErrInvalid
@@ -87,13 +87,13 @@ func (s *Signer) Check(hold ids.Hold, proof []byte) ([]catalog.Entry, error) {
 	if s.now().Sub(time.Unix(numbers[0], 0)).Abs() > Life {
 		return nil, ErrExpired
 	}
-	var chain []catalog.Entry
+	var chain []schema.Entry
 	var serial uint64
 	for fields := numbers[1:]; len(fields) >= 4; fields = fields[4:] {
 		serial += uint64(fields[1])
-		chain = append(chain, catalog.Entry{
+		chain = append(chain, schema.Entry{
 			ID:   ids.Layer{Shard: ids.Shard(fields[0]), Serial: serial},
-			Spec: catalog.Spec{Size: fields[2], PartShift: uint8(fields[3])},
+			Spec: schema.Spec{Size: fields[2], PartShift: uint8(fields[3])},
 		})
 	}
 	return chain, nil

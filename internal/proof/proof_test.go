@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -14,8 +14,8 @@ func TestAProofIsGoodForOneHoldAndOneWeek(t *testing.T) {
 	now := time.Now()
 	clock := func() time.Time { return now }
 	hold := ids.Hold{Shard: 1, Holder: 2, Serial: 3}
-	chain := []catalog.Entry{
-		{ID: ids.Layer{Shard: 7, Serial: 1 << 63}, Spec: catalog.Spec{Size: 1 << 40, PartShift: 23}},
+	chain := []schema.Entry{
+		{ID: ids.Layer{Shard: 7, Serial: 1 << 63}, Spec: schema.Spec{Size: 1 << 40, PartShift: 23}},
 		{ID: ids.Layer{Shard: 1, Serial: 5}},
 	}
 	proof := NewSigner("secret", "r", clock).Sign(hold, chain)

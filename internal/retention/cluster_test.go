@@ -11,6 +11,10 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -76,13 +80,13 @@ func (n *testNode) forceStart(old *memory.Shard, era uint64) {
 	n.rows = old.Copy()
 	n.begin()
 	n.do(func(tx *catalog.Tx) {
-		tx.NoteColdStart(era)
-		tx.EnterEra(era)
+		recovery.NoteColdStart(tx, era)
+		recovery.EnterEra(tx, era)
 	})
 	n.begin()
 	n.do(func(tx *catalog.Tx) {
-		tx.Walked()
-		tx.FinishSettling(tx.State.Recovery.Stamp)
+		recovery.FinishScan(tx)
+		recovery.FinishRepair(tx, tx.State.Recovery.Version)
 	})
 }
 
@@ -101,9 +105,9 @@ type fullStore struct{ shard.Store }
 
 func (fullStore) Repository() ids.Repository { return "repository" }
 
-func (fullStore) PresignGet(catalog.Layer) ([]store.Transfer, error) { return nil, nil }
+func (fullStore) PresignGet(schema.Layer) ([]store.Transfer, error) { return nil, nil }
 
-func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
 		verdicts[l.ID] = true
@@ -117,7 +121,7 @@ func newTestCluster(t testing.TB, shards int) *testCluster {
 		n := &testNode{cluster: c, rows: memory.New()}
 		n.Shard = &shard.Shard{ID: ids.Shard(id), Arbiter: n, Store: fullStore{}, Peers: c}
 		n.begin()
-		n.do(func(tx *catalog.Tx) { tx.Join("secret", shards, c.now-window.Milliseconds()) })
+		n.do(func(tx *catalog.Tx) { registry.Join(tx, "secret", shards, c.now-window.Milliseconds()) })
 		c.nodes = append(c.nodes, n)
 	}
 	c.holder = must(c.nodes[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "host", BootId: "boot"})).Holder
@@ -165,10 +169,10 @@ func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.P
 }
 
 // live lists the snapshots of the default namespace, behind the back of any fault.
-func (c *testCluster) live() map[string]catalog.Snapshot {
-	all := map[string]catalog.Snapshot{}
+func (c *testCluster) live() map[string]schema.Snapshot {
+	all := map[string]schema.Snapshot{}
 	for _, n := range c.nodes {
-		found, _ := n.Committed().Snapshots(catalog.Query{Namespace: tenants.DefaultNamespace, Limit: 1 << 30})
+		found, _ := names.FindSnapshots(n.Committed().View, names.Query{Namespace: tenants.DefaultNamespace, Limit: 1 << 30})
 		for _, s := range found {
 			all[s.ID.String()] = s
 		}

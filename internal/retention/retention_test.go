@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -52,7 +52,7 @@ func (c *testCluster) setRule(rule *api.RetentionRule) {
 func (c *testCluster) retain(sizes Sizes) {
 	for _, n := range c.nodes {
 		w := c.worker(n, sizes)
-		must(w.Expire(c.t.Context(), catalog.Expiry{}))
+		must(w.Expire(c.t.Context(), expiry.Position{}))
 		must(0, w.ApplyRules(c.t.Context()))
 	}
 }
@@ -117,7 +117,7 @@ func TestAShardThatForgotALaterExpiryDeletesNothing(t *testing.T) {
 	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id}))
 	n.forceStart(old, 1)
 	c.pass(time.Minute)
-	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), catalog.Expiry{})
+	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), expiry.Position{})
 	if len(c.live()) != 1 || err == nil {
 		t.Fatalf("expired early, or gave no reason for waiting: %v", err)
 	}

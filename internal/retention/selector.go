@@ -1,6 +1,6 @@
 // Package retention deletes the snapshots that have expired, or that a namespace's rule no
 // longer keeps. It only proposes: the snapshot's shard checks again in the decision that
-// deletes, in catalog/expiry.go. The command prune shares its Selector.
+// deletes, in catalog/expiry. The command prune shares its Selector.
 package retention
 
 import (

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -202,7 +204,7 @@ func (s *simulation) reportAll() (all bool) {
 func (s *simulation) damage(k *known) {
 	layer := k.layers[s.random.IntN(len(k.layers))]
 	found := false
-	s.nodeOf(layer).do(func(tx *catalog.Tx) { found = tx.ReportLost(must(ids.ParseLayer(layer))) })
+	s.nodeOf(layer).do(func(tx *catalog.Tx) { found = recovery.ReportLost(tx, must(ids.ParseLayer(layer))) })
 	for _, other := range s.snapshots {
 		if found && slices.Contains(other.layers, layer) {
 			other.damaged = true
@@ -365,7 +367,7 @@ func (s *simulation) whyRuleKeeps(rule *api.RetentionRule, k *known, checkedAt i
 func (s *simulation) runWorkers(sizes Sizes) (err error) {
 	for _, n := range s.nodes {
 		w := s.worker(n, sizes)
-		_, expiring := w.Expire(s.t.Context(), catalog.Expiry{})
+		_, expiring := w.Expire(s.t.Context(), expiry.Position{})
 		if failure := w.ApplyRules(s.t.Context()); failure != nil || expiring != nil {
 			err = fmt.Errorf("%v, %v", expiring, failure)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/panics"
@@ -59,11 +59,11 @@ func (w *Worker) Run(ctx context.Context) {
 }
 
 func (w *Worker) keepExpiring(ctx context.Context) {
-	var after catalog.Expiry
+	var after expiry.Position
 	began := time.Now()
 	for clock.Sleep(ctx, min(expireEvery, w.Rest)) {
 		if time.Since(began) > w.Rest {
-			after = catalog.Expiry{}
+			after = expiry.Position{}
 			began = time.Now()
 		}
 		var err error
@@ -73,12 +73,12 @@ func (w *Worker) keepExpiring(ctx context.Context) {
 }
 
 // Expire deletes the expired snapshots after a place in their list, and returns where it got to.
-func (w *Worker) Expire(ctx context.Context, after catalog.Expiry) (_ catalog.Expiry, err error) {
+func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Position, err error) {
 	defer panics.Recover("expire snapshots", &err)
 	view := w.Arbiter.Committed()
 	// This only spares an idle shard the calls below. The decision looks at the horizon itself.
 	passed := view.State().Horizon + w.TokenWindow.Milliseconds()
-	if len(view.Expired(after, passed, 1)) == 0 {
+	if len(expiry.Expired(view.View, after, passed, 1)) == 0 {
 		return after, view.Err()
 	}
 	now, err := w.Now(ctx)
@@ -87,7 +87,7 @@ func (w *Worker) Expire(ctx context.Context, after catalog.Expiry) (_ catalog.Ex
 	}
 	var failure error
 	for {
-		expired := view.Expired(after, min(now, passed), w.Sizes.Batch)
+		expired := expiry.Expired(view.View, after, min(now, passed), w.Sizes.Batch)
 		if len(expired) == 0 || ctx.Err() != nil {
 			return after, cmp.Or(view.Err(), failure)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -35,22 +36,22 @@ func (a *askAgain) step(ctx context.Context) (time.Duration, error) {
 	view := a.Arbiter.Committed()
 	state := view.State()
 	// The rounds ask for an unsettled shard.
-	if state.Losses.Missing == 0 || state.Recovery.Unsettled() || view.Err() != nil {
+	if state.Losses.Missing == 0 || state.Recovery.Recovering() || view.Err() != nil {
 		return idleRest, view.Err()
 	}
 	if !a.mending.TryLock() {
 		return idleRest, nil
 	}
 	defer a.mending.Unlock()
-	missing := view.MissingLayers(a.after, a.Batch)
+	missing := recovery.MissingLayers(view.View, a.after, a.Batch)
 	if len(missing) == 0 {
 		a.after = ids.Layer{}
 		return 2 * idleRest, view.Err()
 	}
 	a.after = missing[len(missing)-1]
-	var page catalog.MendPage
+	var page recovery.RepairPage
 	for _, parent := range missing {
-		if pin, linked := view.LinkTo(parent); linked {
+		if pin, linked := recovery.PinOfLink(view.View, parent); linked {
 			page.Links = append(page.Links, pin)
 		}
 	}
@@ -65,7 +66,7 @@ type settler struct {
 
 func (s *settler) step(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	if !view.State().Recovery.Unsettled() {
+	if !view.State().Recovery.Recovering() {
 		s.rounds = nil
 		return idleRest, view.Err()
 	}
@@ -94,7 +95,7 @@ type gleaner struct {
 
 // A question asks one shard what has become of the links that made some holds.
 type question struct {
-	holds []catalog.LinkHold
+	holds []recovery.LinkHold
 	req   *api.FindLinksRequest
 	tries int
 }
@@ -110,12 +111,12 @@ func (g *gleaner) step(ctx context.Context) (time.Duration, error) {
 	if len(g.open) > 0 {
 		return g.askOpen(ctx)
 	}
-	if holds := view.LinkHolds(g.afterLink, g.Batch); len(holds) > 0 && view.Err() == nil {
+	if holds := recovery.LinkHolds(view.View, g.afterLink, g.Batch); len(holds) > 0 && view.Err() == nil {
 		g.afterLink = holds[len(holds)-1].ID.Serial
 		g.open = questions(holds)
 		return 0, nil
 	}
-	if holders := view.Holding(g.afterHolder, g.Batch); len(holders) > 0 && view.Err() == nil {
+	if holders := recovery.Holding(view.View, g.afterHolder, g.Batch); len(holders) > 0 && view.Err() == nil {
 		g.afterHolder = holders[len(holders)-1]
 		return 0, g.send(ctx, &api.RemindRequest{Holders: holders})
 	}
@@ -123,8 +124,8 @@ func (g *gleaner) step(ctx context.Context) (time.Duration, error) {
 	return max(g.Config.ReconcileRest, idleRest), view.Err()
 }
 
-func questions(holds []catalog.LinkHold) (all []question) {
-	byOwner := map[ids.Shard][]catalog.LinkHold{}
+func questions(holds []recovery.LinkHold) (all []question) {
+	byOwner := map[ids.Shard][]recovery.LinkHold{}
 	for _, h := range holds {
 		byOwner[h.Token.Shard()] = append(byOwner[h.Token.Shard()], h)
 	}
@@ -154,7 +155,7 @@ func (g *gleaner) askOpen(ctx context.Context) (time.Duration, error) {
 		}
 		if err := g.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for i, present := range reply.Present {
-				tx.Supersede(q.holds[i], linkPin(present))
+				recovery.Supersede(tx, q.holds[i], linkPin(present))
 			}
 		}); err != nil {
 			return 0, err
@@ -179,7 +180,7 @@ func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.
 		var present []*api.Link
 		denies := false
 		for _, link := range req.Links {
-			pin := tx.PresentPin(linkPin(link))
+			pin := recovery.PresentPin(tx, linkPin(link))
 			denies = denies || pin != linkPin(link)
 			present = append(present, linkMessage(pin))
 		}
@@ -189,7 +190,7 @@ func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.
 		case ticket != nil:
 			return &api.FindLinksResponse{Ticket: ticket}, nil
 		}
-		return &api.FindLinksResponse{Ticket: &api.RecordTicket{Epoch: s.Owner.Epoch, Place: tx.NewPlace()}}, nil
+		return &api.FindLinksResponse{Ticket: &api.RecordTicket{Epoch: s.Owner.Epoch, Place: recovery.NewPlace(tx)}}, nil
 	})
 	if reply.GetTicket() != nil {
 		s.Owner.Ask()

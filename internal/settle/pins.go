@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -18,12 +19,12 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 	const attempts = 4
 	var sent []catalog.LinkPin
 	for range attempts {
-		var page catalog.MendPage
+		var page recovery.RepairPage
 		reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
-			page = tx.LiveLinksTo(on, from, s.Batch)
+			page = recovery.LiveLinksTo(tx, on, from, s.Batch)
 			reply := &api.SettleShardResponse{Shards: uint32(tx.State.Shards), Next: page.Next}
 			for _, pin := range page.Links {
-				if tx.ParentMissing(pin) {
+				if recovery.ParentMissing(&tx.View, pin) {
 					reply.Broken = append(reply.Broken, linkMessage(pin))
 				}
 			}
@@ -50,7 +51,7 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 
 // remindOne is remind for a page that is all for one shard. After a power cut every shard
 // asks at the same moment, and their pages share no link, so they need not take turns.
-func (s *Shard) remindOne(ctx context.Context, on ids.Shard, page catalog.MendPage) error {
+func (s *Shard) remindOne(ctx context.Context, on ids.Shard, page recovery.RepairPage) error {
 	if !s.mending.TryRLock() {
 		return errBusy
 	}

@@ -7,17 +7,19 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // oldDisks returns a function that starts shard 0 cold from its rows as they are now. It
 // does not know that it has gone back, and wins the record if that has not been written since.
 func (p *pair) oldDisks() (start func()) {
-	p.do(0, func(tx *catalog.Tx) { tx.LearnShards(2) })
+	p.do(0, func(tx *catalog.Tx) { registry.LearnShards(tx, 2) })
 	rows := p.copyRows(0)
 	return func() {
 		p.start(0, rows(), 0)
-		p.do(0, func(tx *catalog.Tx) { tx.NoteColdStart(1) })
+		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 1) })
 		p.record(0)
 		p.run(p.settlers[0].Owner.Chores(), "claim")
 	}
@@ -107,7 +109,7 @@ func TestAShardThatLostNothingDoesNotSayThatItHas(t *testing.T) {
 	must(p.child(parent))
 	force := p.remember(1)
 	p.do(0, func(tx *catalog.Tx) {
-		for _, hold := range tx.LinkHolds(0, 10) {
+		for _, hold := range recovery.LinkHolds(&tx.View, 0, 10) {
 			tx.ReleaseLink(hold.ID, 0)
 		}
 	})
@@ -142,9 +144,9 @@ func TestALateJudgementOfTheValueThatWasTakenOverIsNoAlarm(t *testing.T) {
 	p := newPair(t)
 	force := p.remember(0)
 	p.start(0, p.rows[0], 0) // the record is now from an epoch that the forced start will lose
-	late := catalog.Reading{Values: []string{string(p.bucket.records[0].Data)}, Epoch: "late"}
+	late := recovery.Reading{Values: []string{string(p.bucket.records[0].Data)}, Epoch: "late"}
 	force()
-	judge := func(tx *catalog.Tx) { _, _ = tx.JudgeRecords(late) }
+	judge := func(tx *catalog.Tx) { _, _ = recovery.JudgeRecords(tx, late) }
 	p.do(0, judge)
 	if p.state(0).Ownership.Foreign {
 		t.Error("the shard has stopped because of a value that it had replaced")

@@ -1,6 +1,6 @@
 // Package settle makes the shards agree with each other again, after a restore
 // or a forced start has taken some back in time (I12). The rules are in
-// catalog/mend.go; this package carries their messages. It starts no goroutine.
+// catalog/recovery; this package carries their messages. It starts no goroutine.
 package settle
 
 import (
@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // A loss takes three rounds to cross a link, and a chain has few of those.
-const maxRounds = 4 * catalog.MaxDepth
+const maxRounds = 4 * schema.MaxDepth
 
 // Result fails until every shard has settled. It then returns what each has dropped,
 // or nothing if no recovery is under way.

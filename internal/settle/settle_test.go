@@ -12,6 +12,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -73,7 +77,7 @@ func (*bucket) ListEach(_ context.Context, from []store.Cursor) []store.Listing 
 	return make([]store.Listing, len(from))
 }
 
-func (*bucket) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (*bucket) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
 		verdicts[l.ID] = true
@@ -125,7 +129,7 @@ func newPair(t *testing.T) *pair {
 	p := &pair{t: t}
 	for id := range p.shards {
 		p.start(id, memory.New(), 0)
-		p.do(id, func(tx *catalog.Tx) { tx.Join("secret", 1, p.Wall().Add(-time.Hour).UnixMilli()) })
+		p.do(id, func(tx *catalog.Tx) { registry.Join(tx, "secret", 1, p.Wall().Add(-time.Hour).UnixMilli()) })
 	}
 	p.holder = p.register("h")
 	return p
@@ -143,9 +147,9 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	})
 	p.settlers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Owner: owner, Peers: p, Batch: 2, Log: log}
 	p.do(id, func(tx *catalog.Tx) {
-		tx.EnterEra(era)
+		recovery.EnterEra(tx, era)
 		if era != 0 {
-			tx.TakeOver([]string{string(p.bucket.records[id].Data)})
+			recovery.TakeOver(tx, []string{string(p.bucket.records[id].Data)})
 		}
 	})
 	p.record(id)
@@ -169,7 +173,7 @@ func (p *pair) record(id int) catalog.Covered {
 // acceptLoss gives up all that both shards have found missing.
 func (p *pair) acceptLoss() {
 	for id := range p.shards {
-		p.do(id, func(tx *catalog.Tx) { tx.AcceptLoss(tx.State.NextSerial(), nil, 1000) })
+		p.do(id, func(tx *catalog.Tx) { recovery.AcceptLoss(tx, tx.State.NextSerial(), nil, 1000) })
 	}
 	p.settle()
 }
@@ -178,7 +182,7 @@ func (p *pair) do(id int, f func(*catalog.Tx)) {
 	must(0, p.shards[id].Arbiter.Do(p.t.Context(), arbiter.Grant, f))
 }
 
-func (p *pair) state(id int) catalog.State { return p.shards[id].Arbiter.Committed().State() }
+func (p *pair) state(id int) schema.State { return p.shards[id].Arbiter.Committed().State() }
 
 // remember returns a function that forces a shard back to how it is now.
 func (p *pair) remember(id int) (force func()) {
@@ -207,7 +211,7 @@ func (p *pair) run(chores []chore.Chore, name string) {
 
 func (p *pair) settle() {
 	for id := range p.shards {
-		p.do(id, (*catalog.Tx).Walked)
+		p.do(id, recovery.FinishScan)
 	}
 	for _, s := range p.settlers {
 		p.run(s.Chores(), "settle")
@@ -267,11 +271,11 @@ func (p *pair) collect() int {
 		p.record(1)
 	}
 	view := p.shards[0].Arbiter.Committed()
-	tips := view.Mark(0, 1000).Tips
+	tips := view.Mark(0, 1000).Leaves
 	p.do(0, func(tx *catalog.Tx) { tx.Propose(tips) })
-	proposals := view.Proposals(catalog.From(0), 1000)
+	proposals := view.Proposals(schema.From(0), 1000)
 	p.do(0, func(tx *catalog.Tx) { tx.Condemn(proposals) })
-	return len(view.Doomed(p.record(0), catalog.From(0), 1000).Doomed)
+	return len(view.Doomed(p.record(0), schema.From(0), 1000).Doomed)
 }
 
 func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
@@ -304,7 +308,7 @@ func TestAForcedShardRegainsTheHoldsOfLinks(t *testing.T) {
 		}
 		force()
 		p.elapsed += wait
-		p.do(0, (*catalog.Tx).Walked)
+		p.do(0, recovery.FinishScan)
 		p.do(0, (*catalog.Tx).AdvanceHorizon)
 		p.settle()
 		if p.resume(); p.collect() != 1 {
@@ -330,7 +334,7 @@ func TestWhatRestsOnALostParentIsDroppedOnOtherShardsOnceTheLossIsAccepted(t *te
 	}
 	p.acceptLoss()
 	s := p.state(1)
-	if r := s.Recovery; r.Unsettled() || r.Layers != 3 || r.Snapshots != 3 || r.Holds != 3 || s.Counts.Snapshots != 1 || s.Paused == "" {
+	if r := s.Recovery; r.Recovering() || r.Layers != 3 || r.Snapshots != 3 || r.Holds != 3 || s.Counts.Snapshots != 1 || s.Paused == "" {
 		t.Errorf("the children's shard has %+v", s)
 	}
 }
@@ -342,7 +346,7 @@ func TestARevivedLinkOutlastsItsOldRelease(t *testing.T) {
 		must(p.child(parent))
 		force := p.remember(1)
 		// What shard 1 will forget: its link died, and released the parent.
-		release := &api.ReleaseLinkRequest{Hold: p.shards[0].Arbiter.Committed().LinkHolds(0, 1)[0].ID.String()}
+		release := &api.ReleaseLinkRequest{Hold: recovery.LinkHolds(p.shards[0].Arbiter.Committed().View, 0, 1)[0].ID.String()}
 		if when != "after settling" {
 			must(p.shards[0].ReleaseLink(t.Context(), release))
 		}
@@ -499,12 +503,12 @@ func TestAMissingLayerKeepsItsLinksAndStopsTheirPinsUntilItIsSeen(t *testing.T) 
 		return err
 	}
 	force()
-	p.do(0, func(tx *catalog.Tx) { tx.ReportMissing(id) })
+	p.do(0, func(tx *catalog.Tx) { recovery.ReportMissing(tx, id) })
 	p.settle()
-	if err := pin(); !errors.Is(err, catalog.ErrMissing) || p.state(0).Counts.Holds != 1 {
+	if err := pin(); !errors.Is(err, schema.ErrMissing) || p.state(0).Counts.Holds != 1 {
 		t.Fatalf("the pin gave %v, and the parent's shard has %+v", err, p.state(0).Counts)
 	}
-	p.do(0, func(tx *catalog.Tx) { tx.ReportSeen(id) })
+	p.do(0, func(tx *catalog.Tx) { recovery.ReportSeen(tx, id) })
 	p.run(p.settlers[1].Chores(), "missing parents")
 	p.resume()
 	if err := pin(); err != nil || p.collect() > 0 {
@@ -515,9 +519,9 @@ func TestAMissingLayerKeepsItsLinksAndStopsTheirPinsUntilItIsSeen(t *testing.T) 
 func TestNothingIsForwardedToAnUnsettledShard(t *testing.T) {
 	p := newPair(t)
 	p.remember(1)()
-	var load catalog.ShardLoad
-	p.do(1, func(tx *catalog.Tx) { load = tx.OwnLoad() })
-	p.do(0, func(tx *catalog.Tx) { tx.LearnShards(2); tx.HearLoad(load) })
+	var load schema.ShardLoad
+	p.do(1, func(tx *catalog.Tx) { load = policy.OwnLoad(&tx.Tx) })
+	p.do(0, func(tx *catalog.Tx) { registry.LearnShards(tx, 2); policy.HearLoad(&tx.Tx, load) })
 	for range 20 {
 		must(p.shards[0].AddLayers(t.Context(), p.request("")))
 	}

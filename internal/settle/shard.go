@@ -12,6 +12,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
@@ -65,12 +69,12 @@ func (s *Shard) SettleShard(ctx context.Context, req *api.SettleShardRequest) (_
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleShardResponse, error) {
 		if req.FinishAt != 0 {
-			tx.FinishSettling(req.FinishAt)
+			recovery.FinishRepair(tx, req.FinishAt)
 		}
 		r := tx.State.Recovery
 		return &api.SettleShardResponse{
-			Unsettled: r.Unsettled(), UnderWay: r.UnderWay(),
-			Shards: uint32(tx.State.Shards), Stamp: r.Stamp, Missing: tx.State.Losses.Missing, Next: next,
+			Unsettled: r.Recovering(), UnderWay: r.NotResumed(),
+			Shards: uint32(tx.State.Shards), Stamp: r.Version, Missing: tx.State.Losses.Missing, Next: next,
 			Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
 		}, nil
 	})
@@ -87,11 +91,11 @@ func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) 
 	if err != nil {
 		return nil, err
 	}
-	page, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.MendPage, error) {
-		if tx.LearnShards(shards); !tx.State.Recovery.Walked() {
-			return catalog.MendPage{}, errors.New("it is still comparing its rows with the bucket")
+	page, err := decide(ctx, s, func(tx *catalog.Tx) (recovery.RepairPage, error) {
+		if registry.LearnShards(tx, shards); !tx.State.Recovery.Scanned() {
+			return recovery.RepairPage{}, errors.New("it is still comparing its rows with the bucket")
 		}
-		return tx.Mend(from, s.Batch), nil
+		return recovery.Repair(tx, from, s.Batch), nil
 	})
 	if err != nil {
 		return nil, err
@@ -103,7 +107,7 @@ func (s *Shard) mend(ctx context.Context, from []byte) (next []byte, err error) 
 }
 
 // remind tells other shards what a page has for them. The caller holds mending.
-func (s *Shard) remind(ctx context.Context, page catalog.MendPage, shards int) error {
+func (s *Shard) remind(ctx context.Context, page recovery.RepairPage, shards int) error {
 	reminders := s.reminders(page, shards)
 	for _, to := range slices.Sorted(maps.Keys(reminders)) {
 		if err := s.send(ctx, reminders[to]); err != nil {
@@ -132,11 +136,11 @@ func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
 }
 
 // reminders sorts a page by the shards that must hear of it.
-func (s *Shard) reminders(page catalog.MendPage, shards int) map[ids.Shard]*api.RemindRequest {
+func (s *Shard) reminders(page recovery.RepairPage, shards int) map[ids.Shard]*api.RemindRequest {
 	all := map[ids.Shard]*api.RemindRequest{}
 	to := func(shard ids.Shard) *api.RemindRequest {
 		if all[shard] == nil {
-			all[shard] = &api.RemindRequest{Shard: uint32(shard), Ticket: page.Ticket}
+			all[shard] = &api.RemindRequest{Shard: uint32(shard), Ticket: page.Intent}
 		}
 		return all[shard]
 	}
@@ -161,17 +165,17 @@ func (s *Shard) send(ctx context.Context, req *api.RemindRequest) error {
 	if err != nil || len(req.Links)+len(reply.Gone) == 0 {
 		return err
 	}
-	names, err := decide(ctx, s, func(tx *catalog.Tx) (names []catalog.Name, _ error) {
+	names, err := decide(ctx, s, func(tx *catalog.Tx) (names []schema.Name, _ error) {
 		for _, link := range req.Links {
 			pin := linkPin(link)
 			if has(reply.Unheld, pin) {
-				tx.Relink(pin)
+				recovery.Relink(tx, pin)
 			} else {
-				tx.NoteParent(pin, !has(reply.Broken, pin))
+				recovery.NoteParent(tx, pin, !has(reply.Broken, pin))
 			}
 		}
 		for _, serial := range reply.Gone {
-			names = append(names, tx.Unname(ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
+			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
 		}
 		return names, nil
 	})
@@ -187,7 +191,7 @@ func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.Remind
 		reply := &api.RemindResponse{}
 		for _, link := range req.Links {
 			switch hold, err := tx.PinForLink(linkPin(link)); {
-			case errors.Is(err, catalog.TokenExpired), hold.Released:
+			case errors.Is(err, schema.TokenExpired), hold.Released:
 				reply.Unheld = append(reply.Unheld, link)
 			case err != nil: // the parent is unknown or condemned, or has lost its seal
 				reply.Broken = append(reply.Broken, link)
@@ -196,15 +200,15 @@ func (s *Shard) Remind(ctx context.Context, req *api.RemindRequest) (*api.Remind
 			}
 		}
 		for _, serial := range req.Named {
-			if tx.Stamp(ids.Snapshot{Shard: s.ID, Serial: serial}, req.Ticket) != nil {
+			if names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Ticket) != nil {
 				reply.Gone = append(reply.Gone, serial)
 			}
 		}
 		for _, holder := range req.Holders {
-			tx.RecallHolder(tx.HolderID(holder))
+			tx.RecallHolder(registry.HolderID(tx, holder))
 		}
 		for _, holder := range req.Fenced {
-			tx.RecallFence(holder)
+			recovery.RecallFence(tx, holder)
 		}
 		return reply, nil
 	})

@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/synthetic"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -18,31 +21,31 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.PauseForOperator(reason) })
+	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.PauseForOperator(tx, reason) })
 }
 
 // ResumeCollector undoes a pause, an alarm's too.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	before, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Recovery, error) { return tx.State.Recovery, nil })
+	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Recovery, error) { return tx.State.Recovery, nil })
 	if err != nil {
 		return nil, err
 	}
-	if before.UnderWay() {
+	if before.NotResumed() {
 		if err := s.allWhole(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
-		if tx.State.Recovery.UnderWay() && tx.State.Recovery.Stamp != before.Stamp {
-			return nil, catalog.ErrSettling
+		if tx.State.Recovery.NotResumed() && tx.State.Recovery.Version != before.Version {
+			return nil, schema.ErrRecovering
 		}
 		if tx.State.PausedTwice() && !req.GetAlarm() && !req.GetRestored() {
 			return nil, api.Errorf(api.InvalidArgument, "it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", tx.State.WhyPaused())
 		}
-		if err := tx.EndRecovery(req.GetRestored()); err != nil {
+		if err := recovery.End(tx, req.GetRestored()); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "%v", err)
 		}
-		tx.Resume()
+		recovery.Resume(tx)
 		return &api.ResumeCollectorResponse{}, nil
 	})
 }
@@ -57,7 +60,7 @@ func (s *Shard) allWhole(ctx context.Context) error {
 		case err != nil:
 			return err
 		case other.Unsettled:
-			return api.Errorf(api.InvalidArgument, "shard %d: %v", shard, catalog.ErrSettling)
+			return api.Errorf(api.InvalidArgument, "shard %d: %v", shard, schema.ErrRecovering)
 		case other.Missing > 0:
 			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
 		}
@@ -74,19 +77,19 @@ func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*ap
 	if len(req.Layers) == 0 || len(req.Layers) > maxFiller {
 		f.reject("layers", "give 1 to %d", maxFiller)
 	}
-	batch := make([]catalog.Filler, len(req.Layers))
+	batch := make([]synthetic.Layer, len(req.Layers))
 	for i, l := range req.Layers {
 		if int(l.Back) > i || len(l.Sha256) != sha256.Size || l.Size < 0 || l.Size > maxLayerSize {
 			f.reject("layers", "entry %d needs a size, 32 bytes of sha256, and a back that stays in the request", i)
 			break
 		}
-		batch[i] = catalog.Filler{Back: int(l.Back), Size: l.Size, SHA256: [32]byte(l.Sha256), Publish: l.Publish}
+		batch[i] = synthetic.Layer{Back: int(l.Back), Size: l.Size, SHA256: [32]byte(l.Sha256), Publish: l.Publish}
 	}
 	if f.err != nil {
 		return nil, f.err
 	}
 	first, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (uint64, error) {
-		return tx.LoadFiller(request, parent, batch, answer)
+		return synthetic.Load(tx, request, parent, batch, answer)
 	})
 	return &api.LoadFillerResponse{FirstSerial: first}, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/fair"
 	"github.com/tidemark/tidemark/internal/grants"
@@ -88,7 +89,7 @@ func tenantOf(caller *api.Caller, permit grants.Permit) string {
 
 // verifyInTurn asks the store about some layers. A caller who has it look for layers that are not
 // there keeps its places for a while. That costs the caller nothing, so it could otherwise fill the store.
-func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []schema.Layer) (catalog.Verdicts, error) {
 	const (
 		mostPlaces     = 32 // so that one large layer does not stop its host's other checkpoints
 		wrongPerSecond = 32

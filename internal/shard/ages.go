@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -17,7 +19,7 @@ const lookUpTimeout = 2 * time.Second
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
-			return &api.Snapshot{CreatedUnixMs: view.LastPublished(layer)}, nil
+			return &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}, nil
 		})
 	}
 	f := newForm("age")
@@ -27,7 +29,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 		snapshot, err := view.Snapshot(id)
-		if err == catalog.UnknownSnapshot {
+		if err == schema.UnknownSnapshot {
 			return nil, err
 		}
 		return snapshotReply(snapshot), nil
@@ -63,20 +65,20 @@ func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 // original looks up the snapshot that a publish claims to copy. What it finds
 // is left to the decision, because a retry must get its first answer even if
 // the original has since been deleted, or its shard is down (I8).
-func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels map[string]string) (*catalog.Original, error) {
+func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels map[string]string) (*policy.Original, error) {
 	if copyOf == "" {
 		return nil, nil
 	}
 	found, err := s.askForAge(ctx, copyOf)
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
-		return &catalog.Original{Refusal: catalog.UnknownSnapshot}, nil
+		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil
 	case err != nil:
-		return &catalog.Original{}, nil
+		return &policy.Original{}, nil
 	case found.Deleted:
-		return &catalog.Original{Refusal: catalog.SnapshotDeleted}, nil
+		return &policy.Original{Refusal: schema.SnapshotDeleted}, nil
 	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
-	return &catalog.Original{Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs}, nil
+	return &policy.Original{Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs}, nil
 }

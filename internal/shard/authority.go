@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -29,10 +30,10 @@ func applyPermit(req *catalog.Request, permit grants.Permit, err error) {
 }
 
 // finalDenials are recorded under their token. Any other error leaves it undecided.
-var finalDenials = map[api.Reason]catalog.Refusal{
-	api.NotGranted:  catalog.NotGranted,
-	api.GrantLapsed: catalog.GrantLapsed,
-	api.NotFound:    catalog.UnknownSnapshot,
+var finalDenials = map[api.Reason]schema.Refusal{
+	api.NotGranted:  schema.NotGranted,
+	api.GrantLapsed: schema.GrantLapsed,
+	api.NotFound:    schema.UnknownSnapshot,
 }
 
 // forwardPermit sends the result of authorisation along with a forwarded request.
@@ -81,7 +82,7 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
-	if err == catalog.UnknownSnapshot {
+	if err == schema.UnknownSnapshot {
 		return nil, Explain(err)
 	}
 	return &api.Snapshot{Head: snapshot.Head.String(), Namespace: snapshot.Namespace}, nil
@@ -103,7 +104,7 @@ func readCited(view catalog.Committed, req *api.LookUpHoldRequest) (*api.LookUpH
 	}
 	reply := &api.LookUpHoldResponse{Live: true, Terms: stored[api.Terms](hold.Terms)}
 	if layer, err := ids.ParseLayer(req.Layer); err == nil {
-		reply.HasLayer = layer == hold.Layer || slices.ContainsFunc(view.Chain(hold.Layer), func(e catalog.Entry) bool { return e.ID == layer })
+		reply.HasLayer = layer == hold.Layer || slices.ContainsFunc(view.Chain(hold.Layer), func(e schema.Entry) bool { return e.ID == layer })
 	}
 	return reply, view.Err()
 }

@@ -6,27 +6,29 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/keyring"
 )
 
 // offer wraps the encryption key that a request brings, if it brings one. The key is
 // no part of the request's identity, because the layer's kind determines it.
-func (s *Shard) offer(key []byte) (catalog.OfferedKey, error) {
+func (s *Shard) offer(key []byte) (policy.OfferedKey, error) {
 	if len(key) == 0 {
-		return catalog.OfferedKey{}, nil
+		return policy.OfferedKey{}, nil
 	}
 	if len(key) != ids.EncryptionKeySize || s.Keys == nil {
-		return catalog.OfferedKey{}, api.Errorf(api.InvalidArgument, "encryption_key: give %d bytes, or none", ids.EncryptionKeySize)
+		return policy.OfferedKey{}, api.Errorf(api.InvalidArgument, "encryption_key: give %d bytes, or none", ids.EncryptionKeySize)
 	}
 	wrapped, err := s.Keys.Wrap(key)
-	return catalog.OfferedKey{Check: ids.CheckOfKey(key), Wrapped: string(wrapped)}, err
+	return policy.OfferedKey{Check: ids.CheckOfKey(key), Wrapped: string(wrapped)}, err
 }
 
 // reveal returns the key of a hold that is in force, or nil. It is the only way in
 // which a key leaves a node.
-func (s *Shard) reveal(hold catalog.Hold) ([]byte, error) {
+func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 	if hold.Key == "" {
 		return nil, nil
 	}
@@ -41,7 +43,7 @@ func (s *Shard) reveal(hold catalog.Hold) ([]byte, error) {
 
 // checkUnwraps fails if this node cannot unwrap a snapshot's key, as after the loss of a root
 // key. Such a snapshot cannot be restored, so no older one may be deleted in its favour.
-func (s *Shard) checkUnwraps(snapshot catalog.Snapshot) error {
+func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 	if snapshot.Key == "" {
 		return nil
 	}
@@ -57,7 +59,7 @@ func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) erro
 	const page = 1000
 	view := s.Arbiter.Committed()
 	for after := uint64(0); ctx.Err() == nil; {
-		stored, next := view.StoredKeys(after, page)
+		stored, next := inspect.StoredKeys(view.View, after, page)
 		for _, k := range stored {
 			key, err := s.Keys.Unwrap([]byte(k.Wrapped))
 			if err == nil && ids.CheckOfKey(key) != k.Check {

@@ -12,6 +12,9 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -23,17 +26,17 @@ type fullStore struct{}
 
 func (fullStore) Repository() ids.Repository { return "r" }
 
-func (fullStore) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, error) {
+func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
 func (fullStore) RenewAfter() time.Duration { return time.Minute }
 
-func (fullStore) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
+func (fullStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-func (fullStore) Verify(_ context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
 		verdicts[l.ID] = true
@@ -76,7 +79,7 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	s := &Shard{Arbiter: loop, Store: fullStore{}}
 	s.Peers = alone{s: s}
 	must(0, loop.Do(ctx, arbiter.Grant, catalogtest.Own))
-	must(0, s.do(ctx, func(tx *catalog.Tx) { tx.Found("secret", 1) }))
+	must(0, s.do(ctx, func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) }))
 	token := func(n uint64) string { return ids.TokenAt(1<<41, 0, n).String() }
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
 	holder := must(s.RegisterHost(ctx, &api.RegisterHostRequest{Host: "h", BootId: "b"})).Holder
@@ -110,7 +113,7 @@ func try[Req, Reply any](t *testing.T, data []byte, call func(context.Context, *
 		return
 	}
 	_, err := call(t.Context(), req)
-	if api.ReasonOf(Explain(err)).Retryable() && !strings.Contains(err.Error(), catalog.ErrFutureToken.Error()) {
+	if api.ReasonOf(Explain(err)).Retryable() && !strings.Contains(err.Error(), schema.ErrFutureToken.Error()) {
 		t.Errorf("%T %v got no final answer: %v", req, req, err)
 	}
 }
@@ -141,8 +144,8 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.ListShardSnapshots)
 		try(t, data, s.LoadFiller)
 		view := s.Arbiter.Committed()
-		if suspects, _ := view.AuditPage(nil, 1<<20); len(suspects) > 0 {
-			t.Error(view.Audit(suspects[0]))
+		if suspects, _ := inspect.CheckPage(view.View, nil, 1<<20); len(suspects) > 0 {
+			t.Error(inspect.CheckRow(view.View, suspects[0]))
 		}
 	})
 }

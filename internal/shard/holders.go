@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -19,7 +20,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return tx.Register(host, boot) })
+	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) })
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
@@ -38,7 +39,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 		return nil, err
 	}
 	view := s.Arbiter.Committed()
-	holders, err := view.Holders(secret, host, after, size+1)
+	holders, err := registry.Holders(view.View, secret, host, after, size+1)
 	if view.Err() != nil {
 		return nil, view.Err()
 	} else if err != nil {
@@ -57,7 +58,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 // ListHosts says whose the holders are, for package access. It runs on shard 0.
 func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	const page = 256 // it is read in the order, where grants wait for it
-	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return tx.Hosts(req.AfterHolder, page), nil })
+	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return registry.Hosts(tx, req.AfterHolder, page), nil })
 	return &api.ListHostsResponse{Hosts: hosts, More: len(hosts) == page}, err
 }
 

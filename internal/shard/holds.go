@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -25,7 +26,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	pin.Key = key
-	s.Arbiter.Committed().PreparePin(pin)
+	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
 	applyPermit(&pin.Request, permit, denied)
 	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
@@ -33,10 +34,10 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	defer turn.end()
-	return s.pin(ctx, req, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.Pin(pin) })
+	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
 }
 
-func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (catalog.Hold, error)) (*api.PinResponse, error) {
+func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (schema.Hold, error)) (*api.PinResponse, error) {
 	hold, err := decide(ctx, s, grant)
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx
 	if f.err != nil {
 		return nil, f.err
 	}
-	s.Arbiter.Committed().PrepareRelease(hold)
+	s.Arbiter.Committed().PrefetchRelease(hold)
 	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
 }
 
@@ -116,7 +117,7 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 		return nil, f.err
 	}
 	if issued, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.Issued(holder), nil }); !issued {
-		return nil, cmp.Or[error](err, catalog.UnknownHolder)
+		return nil, cmp.Or[error](err, schema.UnknownHolder)
 	}
 	view, reply := s.Arbiter.Committed(), &api.ListHoldsResponse{}
 	holds, more := view.PageOfHolds(holder.Number, after.Serial, size)

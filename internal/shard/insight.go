@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -28,11 +30,11 @@ func (s *Shard) ReadKeepers(ctx context.Context, req *api.ReadKeepersRequest) (*
 }
 
 func (s *Shard) keepersReply(view catalog.Committed, id ids.Layer) *api.Keepers {
-	k := view.Keepers(id, maxKeepers)
+	k := inspect.ReadReferences(view.View, id, maxKeepers)
 	reply := &api.Keepers{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
 	if l, err := view.Layer(id); err == nil {
-		if reply.Relative.Layer = s.layerReply(l); l.State >= catalog.Condemned {
-			reply.Relative.Deletion = deletionReply(l.Deletion())
+		if reply.Relative.Layer = s.layerReply(l); l.State >= schema.Condemned {
+			reply.Relative.Deletion = deletionReply(inspect.DeletionOf(&l))
 		}
 	}
 	for _, snapshot := range k.Snapshots {
@@ -52,7 +54,7 @@ func (s *Shard) keepersReply(view catalog.Committed, id ids.Layer) *api.Keepers 
 func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
 		reply := &api.FindHoldsResponse{}
-		for _, h := range view.FindHolds(req.Serials) {
+		for _, h := range inspect.FindHolds(view.View, req.Serials) {
 			reply.Holds = append(reply.Holds, holdReply(h, ""))
 		}
 		return reply, nil
@@ -64,10 +66,10 @@ func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
 		numbers, reply := req.Numbers, &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
 		if req.Suspects {
-			numbers = view.Suspects()
+			numbers = inspect.Suspects(view.View)
 			reply.Suspects = int64(len(numbers))
 		}
-		for _, h := range view.HoldersByNumber(numbers[:min(len(numbers), maxPage)]) {
+		for _, h := range inspect.HoldersByNumber(view.View, numbers[:min(len(numbers), maxPage)]) {
 			reply.Holders[h.ID.Number] = holderReply(h)
 		}
 		return reply, nil
@@ -77,7 +79,7 @@ func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*
 // WeighHolders says what some holders keep on this shard.
 func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
-		w := view.Weigh(req.Numbers, maxWeighed)
+		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
 		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
 		for i := range req.Numbers {
 			reply.Suspects = append(reply.Suspects, &api.Suspect{Holds: w.Holds[i], PinnedBytes: w.Bytes[i]})
@@ -94,7 +96,7 @@ func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest
 	const tokenForm = "%d.%d"
 	f := newForm("list")
 	size := f.pageSize(req.PageSize)
-	var after catalog.Bookmark
+	var after inspect.Bookmark
 	if _, err := fmt.Sscanf(req.PageToken, tokenForm, &after.Due, &after.Serial); err != nil && req.PageToken != "" {
 		f.reject("page_token", "it is not from this listing; start again with none")
 	}
@@ -102,18 +104,18 @@ func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListDeletionsResponse, error) {
-		deletions, next := view.Deletions(req.SinceUnixMs, after, size)
+		deletions, next := inspect.Deletions(view.View, req.SinceUnixMs, after, size)
 		reply := &api.ListDeletionsResponse{}
 		for _, d := range deletions {
 			reply.Deletions = append(reply.Deletions, deletionReply(d))
 		}
-		if next != (catalog.Bookmark{}) {
+		if next != (inspect.Bookmark{}) {
 			reply.NextPageToken = fmt.Sprintf(tokenForm, next.Due, next.Serial)
 		}
 		return reply, nil
 	})
 }
 
-func deletionReply(d catalog.Deletion) *api.Deletion {
+func deletionReply(d inspect.Deletion) *api.Deletion {
 	return &api.Deletion{Id: d.ID.String(), UnixMs: d.At, Size: d.Size, Why: d.Why, By: stored[api.Actor](d.By)}
 }

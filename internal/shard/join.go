@@ -7,6 +7,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -17,8 +19,8 @@ import (
 func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
-		tx.NoteColdStart(s.ColdStart)
-		tx.EnterEra(s.Era)
+		recovery.NoteColdStart(tx, s.ColdStart)
+		recovery.EnterEra(tx, s.Era)
 		return tx.State.Ready, nil
 	})
 	if ready || err != nil {
@@ -26,7 +28,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	}
 	if s.ID == 0 {
 		secret := rand.Text()
-		return do(func(tx *catalog.Tx) { tx.Found(secret, shards) })
+		return do(func(tx *catalog.Tx) { registry.Found(tx, secret, shards) })
 	}
 	if err := s.announce(ctx); err != nil {
 		return err
@@ -38,8 +40,8 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		}
 		if len(page.Fenced) == 0 {
 			return do(func(tx *catalog.Tx) {
-				if tx.Join(string(page.Secret), int(page.Shards), page.HorizonUnixMs); page.GoneBack {
-					tx.NoteGoingBack()
+				if registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs); page.GoneBack {
+					recovery.NoteGoingBack(tx)
 				}
 			})
 		}
@@ -72,7 +74,7 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.JoinShardResponse, error) {
-		tx.ListShard(ids.Shard(req.Shard))
+		registry.ListShard(tx, ids.Shard(req.Shard))
 		return &api.JoinShardResponse{
 			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon,
 			Fenced: tx.Fenced(req.AfterHolder, maxPage), GoneBack: tx.State.Recovery.GoneBack(),

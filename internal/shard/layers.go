@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -25,7 +27,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return s.renewUploads(ctx, req, add)
 	}
 	if add.Parent.Serial != 0 {
-		add.FewSiblings = !s.Arbiter.Committed().HasManyChildren(add.Parent)
+		add.FewSiblings = !policy.HasManyChildren(s.Arbiter.Committed().View, add.Parent)
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
 	}
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
@@ -42,7 +44,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	}
 	if added.Forwarded {
 		view := s.Arbiter.Committed()
-		published := view.LastPublished(add.Parent)
+		published := policy.LastPublished(view.View, add.Parent)
 		if view.Err() != nil {
 			return nil, view.Err()
 		}
@@ -59,7 +61,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	add := catalog.Add{
 		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
 		Specs:   f.specs(req.GetLayers()),
-		Payer:   catalog.Payer{Namespace: f.namespace(req.GetNamespace())},
+		Payer:   schema.Payer{Namespace: f.namespace(req.GetNamespace())},
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
 	f.checkParts(req.GetLayers(), add.Specs)
@@ -80,7 +82,7 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 	}
 	if req.Presign && !added.Hold.Released && lapsed == nil {
 		for i, l := range added.Layers {
-			if l.State == catalog.Open && err == nil {
+			if l.State == schema.Open && err == nil {
 				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
 			}
 		}
@@ -108,10 +110,10 @@ func sealing[T any](ctx context.Context, s *Shard, caller *api.Caller, head ids.
 	defer cancel()
 	verdicts, storeErr := s.verifyInTurn(storeCtx, caller, s.Arbiter.Committed().Unsealed(head))
 	result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
-	if errors.Is(err, catalog.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
+	if errors.Is(err, schema.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
 		return result, storeErr
 	}
-	if errors.Is(err, catalog.ErrUnchecked) && storeErr != nil {
+	if errors.Is(err, schema.ErrUnchecked) && storeErr != nil {
 		err = fmt.Errorf("%w: %v", err, storeErr)
 	}
 	return result, err
@@ -124,7 +126,7 @@ func (s *Shard) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Ge
 	if f.err != nil {
 		return nil, f.err
 	}
-	layer, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Layer, error) { return tx.Layer(id) })
+	layer, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Layer, error) { return tx.Layer(id) })
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -68,7 +69,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 	}
 	f := newForm("chain")
 	for _, l := range pinned.Chain {
-		answer.Chain = append(answer.Chain, catalog.Entry{
+		answer.Chain = append(answer.Chain, schema.Entry{
 			ID:   field(f, "id", l.Id, ids.ParseLayer),
 			Spec: f.specs([]*api.LayerSpec{l.Spec})[0],
 		})
@@ -83,7 +84,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (catalog.Hold, error) {
+	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (schema.Hold, error) {
 		if req.ForChild {
 			return tx.PinForNewLink(pin)
 		}
@@ -101,7 +102,7 @@ func (s *Shard) SettleForwards(ctx context.Context, req *api.SettleForwardsReque
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleForwardsResponse, error) {
 		reply := &api.SettleForwardsResponse{}
 		for _, token := range req.Tokens {
-			if len(token) == len(ids.Token{}) && tx.ForwardSettled(ids.Token(token)) {
+			if len(token) == len(ids.Token{}) && tx.ForwardExpired(ids.Token(token)) {
 				reply.Settled = append(reply.Settled, token)
 			}
 		}

@@ -7,6 +7,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -16,10 +19,10 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
-		tx.ListShard(ids.Shard(req.Shard)) // in case a forced start has lost its joining
-		tx.HearLoad(parseLoad(req))
+		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a forced start has lost its joining
+		policy.HearLoad(&tx.Tx, parseLoad(req))
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
-		for _, l := range tx.Loads() {
+		for _, l := range policy.Loads(&tx.Tx) {
 			reply.Loads = append(reply.Loads, loadMessage(l))
 		}
 		return reply, nil
@@ -30,12 +33,12 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 // joined after it, and how each is doing.
 func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	type report struct {
-		load    catalog.ShardLoad
+		load    schema.ShardLoad
 		waiting bool
 	}
 	rest := time.Second
 	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (report, error) {
-		return report{tx.OwnLoad(), tx.AwaitsLoads()}, nil
+		return report{policy.OwnLoad(&tx.Tx), policy.AwaitsLoads(&tx.Tx)}, nil
 	})
 	if err != nil {
 		return rest, err
@@ -44,24 +47,24 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 		rest = 200 * time.Millisecond
 	}
 	if s.Well != nil && !s.Well() {
-		own.load = catalog.Unwell(s.ID)
+		own.load = policy.Unwell(s.ID)
 	}
 	all, err := s.Peers.CompareLoads(ctx, loadMessage(own.load))
 	if err != nil || s.ID == 0 { // hearing them again would keep old loads fresh for ever
 		return rest, err
 	}
 	return rest, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
-		tx.LearnShards(int(all.Shards))
+		registry.LearnShards(tx, int(all.Shards))
 		for _, l := range all.Loads {
-			tx.HearLoad(parseLoad(l))
+			policy.HearLoad(&tx.Tx, parseLoad(l))
 		}
 	})
 }
 
-func parseLoad(l *api.ShardLoad) catalog.ShardLoad {
-	return catalog.ShardLoad{Shard: ids.Shard(l.Shard), Layers: l.Layers, Backlog: l.Backlog, Age: l.AgeMs}
+func parseLoad(l *api.ShardLoad) schema.ShardLoad {
+	return schema.ShardLoad{Shard: ids.Shard(l.Shard), Layers: l.Layers, Backlog: l.Backlog, Age: l.AgeMs}
 }
 
-func loadMessage(l catalog.ShardLoad) *api.ShardLoad {
+func loadMessage(l schema.ShardLoad) *api.ShardLoad {
 	return &api.ShardLoad{Shard: uint32(l.Shard), Layers: l.Layers, Backlog: l.Backlog, AgeMs: l.Age}
 }

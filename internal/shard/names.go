@@ -9,6 +9,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -19,7 +21,7 @@ const raceAttempts = 4
 // SetName points a name at a snapshot, or removes it. It runs on shard 0.
 func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
 	f := newForm("name")
-	naming := catalog.Naming{
+	naming := names.Request{
 		Name: field(f, "name", req.Name, ids.ParseName),
 		To:   optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot),
 	}
@@ -29,11 +31,11 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	if naming.Request = f.fingerprint(req.Token); f.err != nil {
 		return nil, f.err
 	}
-	var last catalog.Stamped
+	var last names.Prepared
 	for attempt := 1; ; attempt++ {
 		stamped := last
-		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return tx.SetName(naming, stamped) })
-		need, undecided := errors.AsType[catalog.NeedStamp](err)
+		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, stamped) })
+		need, undecided := errors.AsType[names.NeedPrepare](err)
 		if !undecided || attempt == raceAttempts {
 			reply := &api.SetNameResponse{}
 			if previous.Serial != 0 {
@@ -41,13 +43,13 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 			}
 			return reply, err
 		}
-		last = catalog.Stamped{Ticket: need.Ticket}
-		switch _, err := s.Peers.StampSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: need.Ticket}); api.ReasonOf(err) {
+		last = names.Prepared{Intent: need.Intent}
+		switch _, err := s.Peers.StampSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: need.Intent}); api.ReasonOf(err) {
 		case "":
 		case api.SnapshotDeleted:
-			last.Refusal = catalog.SnapshotDeleted
+			last.Refusal = schema.SnapshotDeleted
 		case api.NotFound:
-			last.Refusal = catalog.UnknownSnapshot
+			last.Refusal = schema.UnknownSnapshot
 		default:
 			return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
 		}
@@ -56,12 +58,12 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 
 // StampSnapshot is the step of a naming that runs on the snapshot's shard.
 func (s *Shard) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	return s.withTicket(ctx, req, (*catalog.Tx).Stamp)
+	return s.withTicket(ctx, req, names.Prepare)
 }
 
 // ClearSnapshot is the step of a deletion that runs on shard 0.
 func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	return s.withTicket(ctx, req, (*catalog.Tx).Clear)
+	return s.withTicket(ctx, req, names.Clear)
 }
 
 func (s *Shard) withTicket(ctx context.Context, req *api.Ticket, step func(*catalog.Tx, ids.Snapshot, uint64) error) (*api.TicketResponse, error) {
@@ -82,7 +84,7 @@ func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetN
 	if f.err != nil {
 		return nil, f.err
 	}
-	name, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Name, error) { return tx.Name(text) })
+	name, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Name, error) { return names.Get(&tx.View, text) })
 	return &api.GetNameResponse{Snapshot: name.Snapshot.String()}, err
 }
 
@@ -94,7 +96,9 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]catalog.Name, error) { return tx.Names(of, prefix, after, size+1), nil })
+	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+		return names.List(&tx.View, of, prefix, after, size+1), nil
+	})
 	reply := &api.ListNamesResponse{}
 	if len(names) > size {
 		names, reply.NextPageToken = names[:size], names[size-1].Name
@@ -107,8 +111,8 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 
 // expireTickets tidies up after namings that were given up half way.
 func (s *Shard) expireTickets(ctx context.Context) (time.Duration, error) {
-	if view := s.Arbiter.Committed(); !view.HasTickets() {
+	if view := s.Arbiter.Committed(); !names.HasIntents(view.View) {
 		return 10 * time.Second, view.Err()
 	}
-	return 10 * time.Second, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.ExpireTickets(maxPage) })
+	return 10 * time.Second, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { names.ExpireIntents(tx, maxPage) })
 }

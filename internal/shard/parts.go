@@ -6,7 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/parts"
 )
@@ -43,7 +43,7 @@ func (f *form) partShift(l *api.LayerSpec) uint8 {
 
 // checkParts makes sure that each layer's checksum is that of its parts. So
 // the fingerprint and the row, which have only the former, stand for them all.
-func (f *form) checkParts(layers []*api.LayerSpec, specs []catalog.Spec) {
+func (f *form) checkParts(layers []*api.LayerSpec, specs []schema.Spec) {
 	total := 0
 	for i, spec := range specs {
 		declared := len(layers[i].GetPartSha256())
@@ -74,7 +74,7 @@ func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 }
 
 // presignUpload allows the upload of each of a layer's objects.
-func (s *Shard) presignUpload(l catalog.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
+func (s *Shard) presignUpload(l schema.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
 	sums := [][sha256.Size]byte{l.Spec.SHA256}
 	if l.Spec.PartShift != 0 {
 		sums = partSums(declared)

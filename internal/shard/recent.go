@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -20,7 +20,7 @@ func (r *recentChains) slot(head ids.Layer) *atomic.Pointer[signedChain] {
 
 // A signedChain is what the replies to all pins of one layer share. Nobody may change it.
 type signedChain struct {
-	entries []catalog.Entry
+	entries []schema.Entry
 	chain   *api.PackedChain
 	urls    *api.PackedURLs
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/proof"
 	"github.com/tidemark/tidemark/internal/store"
@@ -22,7 +24,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	if f.err != nil {
 		return nil, f.err
 	}
-	hold, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Hold, error) { return tx.SealedHold(id) })
+	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) { return tx.SealedHold(id) })
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +44,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 		return nil, err
 	}
 	if req.CountShared {
-		reply.SharedLayers = int32(view.SharedLayers(entries))
+		reply.SharedLayers = int32(inspect.SharedLayers(view.View, entries))
 	}
 	if view.Err() != nil {
 		return nil, view.Err()
@@ -50,7 +52,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	return reply, presignGets(s.Store, reply.Chain, chain)
 }
 
-func (s *Shard) renewal(hold ids.Hold, chain []catalog.Entry) *api.Renewal {
+func (s *Shard) renewal(hold ids.Hold, chain []schema.Entry) *api.Renewal {
 	renewal := &api.Renewal{AfterMs: s.Store.RenewAfter().Milliseconds()}
 	if s.Proofs != nil {
 		renewal.Proof = s.Proofs.Sign(hold, chain)
@@ -99,10 +101,10 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 
 // packedURLs signs a chain's URLs and leaves out what they have in common. It
 // returns nil if any transfer is more than a URL that ends in its signature.
-func (s *Shard) packedURLs(chain []catalog.Entry) (*api.PackedURLs, error) {
+func (s *Shard) packedURLs(chain []schema.Entry) (*api.PackedURLs, error) {
 	p := &api.PackedURLs{Places: make([]uint32, 0, len(chain)), Signatures: make([]byte, 0, len(chain)*sha256.Size)}
 	for _, e := range chain {
-		gets, err := s.Store.PresignGet(catalog.Layer{ID: e.ID, Spec: e.Spec, State: catalog.Sealed})
+		gets, err := s.Store.PresignGet(schema.Layer{ID: e.ID, Spec: e.Spec, State: schema.Sealed})
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/proof"
@@ -25,7 +25,7 @@ type signingStore struct {
 
 func (s signingStore) Repository() ids.Repository { return s.layers.Repository() }
 
-func (s signingStore) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
+func (s signingStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return s.layers.PresignGet(l)
 }
 
@@ -53,7 +53,7 @@ func pinOf(hold *api.Hold) *api.PinRequest {
 }
 
 func TestPackedURLsAreThePlainOnesInLessRoom(t *testing.T) {
-	s, _, hold := deepChain(t, catalog.MaxDepth)
+	s, _, hold := deepChain(t, schema.MaxDepth)
 	req := pinOf(hold)
 	req.Presign = true
 	req.Packed = true
@@ -96,7 +96,7 @@ func TestRenewingOnAShardThatLostTheHoldMakesNone(t *testing.T) {
 
 // BenchmarkPinReply measures a retried pin, which is little more than its reply.
 func BenchmarkPinReply(b *testing.B) {
-	for _, depth := range []int{10, catalog.MaxDepth} {
+	for _, depth := range []int{10, schema.MaxDepth} {
 		s, _, hold := deepChain(b, depth)
 		for _, urls := range []string{"none", "packed", "plain"} {
 			b.Run(fmt.Sprint(depth, "/", urls), func(b *testing.B) {

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-func (s *Shard) layerReply(l catalog.Layer) *api.Layer {
+func (s *Shard) layerReply(l schema.Layer) *api.Layer {
 	reply := &api.Layer{
 		Id:    l.ID.String(),
 		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:]), PartSize: l.Spec.PartSize()},
@@ -23,7 +23,7 @@ func (s *Shard) layerReply(l catalog.Layer) *api.Layer {
 	return reply
 }
 
-func (s *Shard) layersReply(layers []catalog.Layer) []*api.Layer {
+func (s *Shard) layersReply(layers []schema.Layer) []*api.Layer {
 	replies := make([]*api.Layer, len(layers))
 	for i, l := range layers {
 		replies[i] = s.layerReply(l)
@@ -31,7 +31,7 @@ func (s *Shard) layersReply(layers []catalog.Layer) []*api.Layer {
 	return replies
 }
 
-func (s *Shard) packedReply(chain []catalog.Entry) *api.PackedChain {
+func (s *Shard) packedReply(chain []schema.Entry) *api.PackedChain {
 	n := len(chain)
 	p := &api.PackedChain{
 		Repository: string(s.Store.Repository()), Sha256S: make([]byte, 0, n*sha256.Size),
@@ -56,10 +56,10 @@ func (s *Shard) packedReply(chain []catalog.Entry) *api.PackedChain {
 }
 
 // sealedLayers fills in what a chain's entries leave out.
-func sealedLayers(chain []catalog.Entry) []catalog.Layer {
-	layers := make([]catalog.Layer, len(chain))
+func sealedLayers(chain []schema.Entry) []schema.Layer {
+	layers := make([]schema.Layer, len(chain))
 	for i, e := range chain {
-		if layers[i] = (catalog.Layer{ID: e.ID, Spec: e.Spec, State: catalog.Sealed}); i > 0 {
+		if layers[i] = (schema.Layer{ID: e.ID, Spec: e.Spec, State: schema.Sealed}); i > 0 {
 			layers[i].Parent = chain[i-1].ID
 		}
 	}
@@ -67,7 +67,7 @@ func sealedLayers(chain []catalog.Entry) []catalog.Layer {
 }
 
 // presignGets adds a transfer to the reply for each layer.
-func presignGets(objects Store, replies []*api.Layer, layers []catalog.Layer) error {
+func presignGets(objects Store, replies []*api.Layer, layers []schema.Layer) error {
 	for i, l := range layers {
 		get, err := objects.PresignGet(l)
 		if err != nil {
@@ -90,7 +90,7 @@ func transferReply(objects []store.Transfer) *api.Transfer {
 	return reply
 }
 
-func holderReply(h catalog.Holder) *api.Holder {
+func holderReply(h schema.Holder) *api.Holder {
 	return &api.Holder{
 		Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
 		Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt, FencedBy: stored[api.Actor](h.FencedBy),
@@ -98,11 +98,11 @@ func holderReply(h catalog.Holder) *api.Holder {
 	}
 }
 
-func holdReply(h catalog.Hold, holder string) *api.Hold {
+func holdReply(h schema.Hold, holder string) *api.Hold {
 	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Layer.String(), Token: h.Token.String(), Released: h.Released, Terms: stored[api.Terms](h.Terms)}
 }
 
-func snapshotReply(s catalog.Snapshot) *api.Snapshot {
+func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
 	reply.ExpiresUnixMs = s.Expires
 	reply.LatestCreatedUnixMs = s.LatestCreated

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -80,13 +81,13 @@ func (f *form) namespace(value string) string {
 	return f.text("namespace", value, 1, maxName)
 }
 
-func (f *form) labels(labels map[string]string) []catalog.Label {
+func (f *form) labels(labels map[string]string) []schema.Label {
 	if len(labels) > maxLabels {
 		f.reject("labels", "use at most %d", maxLabels)
 	}
-	var sorted []catalog.Label
+	var sorted []schema.Label
 	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		sorted = append(sorted, catalog.Label{
+		sorted = append(sorted, schema.Label{
 			Name:  f.text("labels: a name", name, 1, maxName),
 			Value: f.text("labels: a value", labels[name], 0, maxText),
 		})
@@ -94,13 +95,13 @@ func (f *form) labels(labels map[string]string) []catalog.Label {
 	return sorted
 }
 
-func (f *form) specs(layers []*api.LayerSpec) []catalog.Spec {
+func (f *form) specs(layers []*api.LayerSpec) []schema.Spec {
 	if len(layers) == 0 {
 		f.reject("layers", "give at least one")
 	}
-	specs := make([]catalog.Spec, len(layers))
+	specs := make([]schema.Spec, len(layers))
 	for i, l := range layers {
-		specs[i] = catalog.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
+		specs[i] = schema.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
 		if specs[i].PartShift = f.partShift(l); specs[i].PartShift != 0 {
 			f.seen = binary.AppendVarint(f.seen, -l.GetPartSize()) // negative, so that it cannot pass for a size
 		}

@@ -12,6 +12,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -75,7 +78,7 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Snapshot, error) { return tx.SetExpiry(request, id, ttl) })
+	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return expiry.SetExpiry(tx, request, id, ttl) })
 	if err != nil {
 		return nil, err
 	}
@@ -114,14 +117,14 @@ func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ReadRetentionResponse, error) {
 		reply := tx.Tenants().Retention(namespace)
 		reply.Namespace = namespace
-		reply.NowUnixMs = tx.RetentionTime()
+		reply.NowUnixMs = expiry.RetentionTime(tx)
 		reply.Paused = whyNotRetaining(tx.State)
 		return reply, nil
 	})
 }
 
-func whyNotRetaining(state *catalog.State) string {
-	if err := state.MayRetain(); err != nil {
+func whyNotRetaining(state *schema.State) string {
+	if err := expiry.MayRetain(state); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -140,7 +143,7 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ClearSnapshotsResponse, error) {
 		reply := &api.ClearSnapshotsResponse{Paused: whyNotRetaining(tx.State)}
 		for i, id := range snapshots {
-			reply.Named = append(reply.Named, tx.Clear(id, req.Tickets[i].Ticket) != nil)
+			reply.Named = append(reply.Named, names.Clear(tx, id, req.Tickets[i].Ticket) != nil)
 		}
 		return reply, nil
 	})
@@ -153,12 +156,12 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	var batch []catalog.Deleting
+	var batch []expiry.Deleting
 	for _, id := range snapshots {
 		_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
-		batch = append(batch, catalog.Deleting{ID: id})
+		batch = append(batch, expiry.Deleting{ID: id})
 	}
-	due := catalog.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
+	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
 	first, err := s.deleteDue(ctx, due, batch)
 	if err != nil || len(first.toClear) == 0 {
 		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, err
@@ -185,21 +188,21 @@ func (s *Shard) ownSnapshots(texts []string) (snapshots []ids.Snapshot, _ error)
 
 type dueResult struct {
 	deleted int
-	toClear []catalog.Deleting
+	toClear []expiry.Deleting
 }
 
-func (s *Shard) deleteDue(ctx context.Context, due catalog.Due, batch []catalog.Deleting) (dueResult, error) {
+func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting) (dueResult, error) {
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (r dueResult, err error) {
-		r.deleted, r.toClear, err = tx.DeleteDue(due, batch)
+		r.deleted, r.toClear, err = expiry.DeleteDue(tx, due, batch)
 		return r, err
 	})
 }
 
 // clearAll returns the snapshots that shard 0 has found to have no name.
-func (s *Shard) clearAll(ctx context.Context, batch []catalog.Deleting) (cleared []catalog.Deleting, _ error) {
+func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared []expiry.Deleting, _ error) {
 	req := &api.ClearSnapshotsRequest{}
 	for _, d := range batch {
-		req.Tickets = append(req.Tickets, &api.Ticket{Snapshot: d.ID.String(), Ticket: d.Ticket})
+		req.Tickets = append(req.Tickets, &api.Ticket{Snapshot: d.ID.String(), Ticket: d.Intent})
 	}
 	reply, err := s.Peers.ClearSnapshots(ctx, req)
 	if err != nil {
@@ -246,7 +249,7 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 		return nil, err
 	}
 	// The stored state lacks what only this epoch knows, so this is asked in the order.
-	_, err = decideInBackground(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, tx.State.MayRetain() })
+	_, err = decideInBackground(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, expiry.MayRetain(tx.State) })
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/keyring"
@@ -21,10 +22,10 @@ import (
 // Store is the part of store.Layers that answering calls takes. It cannot delete.
 type Store interface {
 	Repository() ids.Repository
-	PresignPut(layer catalog.Layer, sums [][32]byte) ([]store.Transfer, error)
-	PresignGet(layer catalog.Layer) ([]store.Transfer, error)
+	PresignPut(layer schema.Layer, sums [][32]byte) ([]store.Transfer, error)
+	PresignGet(layer schema.Layer) ([]store.Transfer, error)
 	RenewAfter() time.Duration
-	Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error)
+	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the
@@ -88,32 +89,32 @@ func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T
 	return reply, err
 }
 
-var reasons = map[catalog.Refusal]api.Reason{
-	catalog.TokenMismatch:    api.TokenMismatch,
-	catalog.TokenExpired:     api.TokenExpired,
-	catalog.LayerCondemned:   api.LayerCondemned,
-	catalog.LayerNotSealed:   api.LayerNotSealed,
-	catalog.WrongKey:         api.WrongKey,
-	catalog.ClearOnEncrypted: api.WrongKey,
-	catalog.ChainTooDeep:     api.ChainTooDeep,
-	catalog.HolderFenced:     api.HolderFenced,
-	catalog.UnknownHolder:    api.NotFound,
-	catalog.UnknownLayer:     api.NotFound,
-	catalog.UnknownSnapshot:  api.NotFound,
-	catalog.SnapshotDeleted:  api.SnapshotDeleted,
-	catalog.UnknownName:      api.NotFound,
-	catalog.NameMoved:        api.NameMoved,
-	catalog.SnapshotNamed:    api.SnapshotNamed,
-	catalog.NotGranted:       api.NotGranted,
-	catalog.GrantLapsed:      api.GrantLapsed,
-	catalog.QuotaExceeded:    api.QuotaExceeded,
+var reasons = map[schema.Refusal]api.Reason{
+	schema.TokenMismatch:    api.TokenMismatch,
+	schema.TokenExpired:     api.TokenExpired,
+	schema.LayerCondemned:   api.LayerCondemned,
+	schema.LayerNotSealed:   api.LayerNotSealed,
+	schema.WrongKey:         api.WrongKey,
+	schema.ClearOnEncrypted: api.WrongKey,
+	schema.ChainTooDeep:     api.ChainTooDeep,
+	schema.HolderFenced:     api.HolderFenced,
+	schema.UnknownHolder:    api.NotFound,
+	schema.UnknownLayer:     api.NotFound,
+	schema.UnknownSnapshot:  api.NotFound,
+	schema.SnapshotDeleted:  api.SnapshotDeleted,
+	schema.UnknownName:      api.NotFound,
+	schema.NameMoved:        api.NameMoved,
+	schema.SnapshotNamed:    api.SnapshotNamed,
+	schema.NotGranted:       api.NotGranted,
+	schema.GrantLapsed:      api.GrantLapsed,
+	schema.QuotaExceeded:    api.QuotaExceeded,
 }
 
 // Passing reports whether a call failed only because its shard is changing its leader
 // or starting. That is usually over in a moment, so the call is worth repeating.
 func Passing(err error) bool {
-	return errors.Is(err, arbiter.ErrEnded) || errors.Is(err, catalog.ErrStopping) ||
-		errors.Is(err, catalog.ErrColdStart) || errors.Is(err, catalog.ErrNoBlock)
+	return errors.Is(err, arbiter.ErrEnded) || errors.Is(err, schema.ErrStopping) ||
+		errors.Is(err, schema.ErrColdStart) || errors.Is(err, schema.ErrNoBlock)
 }
 
 // Explain gives an error its reason. What is not known to be final is
@@ -123,7 +124,7 @@ func Explain(err error) error {
 		return err
 	}
 	reason := api.Unavailable
-	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+	if refusal, ok := errors.AsType[schema.Refusal](err); ok {
 		reason = reasons[refusal]
 	} else if errors.Is(err, arbiter.ErrOverloaded) {
 		reason = api.Overloaded

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -41,7 +43,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	permit, denied := s.Grants.Publish(ctx, lookUps{s}, req)
 	applyPermit(&publish.Request, permit, denied)
 	publisher := publisherOf(req, permit.Terms)
-	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (catalog.Snapshot, error) {
+	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (schema.Snapshot, error) {
 		tx.Actor = publisher
 		return tx.Publish(publish, verdicts)
 	}
@@ -51,7 +53,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	}
 	defer turn.end()
 	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
-		return publishReply(decide(ctx, s, func(tx *catalog.Tx) (catalog.Snapshot, error) { return decision(tx, nil) }))
+		return publishReply(decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return decision(tx, nil) }))
 	}
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	return err
 }
 
-func publishReply(snapshot catalog.Snapshot, err error) (*api.PublishResponse, error) {
+func publishReply(snapshot schema.Snapshot, err error) (*api.PublishResponse, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +119,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			return s.deletedReply(id)
 		}
 		if _, err := s.Peers.ClearSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: ticket}); api.ReasonOf(err) == api.SnapshotNamed {
-			return nil, catalog.SnapshotNamed
+			return nil, schema.SnapshotNamed
 		} else if err != nil {
 			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
 		}
@@ -130,7 +132,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
 	view := s.Arbiter.Committed()
 	tombstone, err := view.Snapshot(id)
-	reply := &api.DeleteSnapshotResponse{Unknown: err == catalog.UnknownSnapshot}
+	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
 	if tombstone.ReplacedBy.Serial != 0 {
 		reply.ReplacedBy = tombstone.ReplacedBy.String()
 	}
@@ -145,8 +147,8 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		return nil, f.err
 	}
 	type whole struct {
-		snapshot catalog.Snapshot
-		chain    []catalog.Entry
+		snapshot schema.Snapshot
+		chain    []schema.Entry
 		missing  bool
 	}
 	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
@@ -168,7 +170,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 // too many reads for a decision, so it is read after an empty commit.
 func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	f, req := newForm("list"), shardReq.Request
-	query := catalog.Query{
+	query := names.Query{
 		Namespace: f.namespace(req.GetNamespace()),
 		Labels:    f.labels(req.GetLabels()),
 		After:     optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot).Serial,
@@ -185,9 +187,9 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	})
 }
 
-func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	reply := &api.ListSnapshotsResponse{}
-	snapshots, next := view.Snapshots(query)
+	snapshots, next := names.FindSnapshots(view.View, query)
 	if next != 0 {
 		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
 	}
@@ -208,7 +210,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req 
 				return nil, err
 			}
 		}
-		var chain []catalog.Entry
+		var chain []schema.Entry
 		if req.GetSizes() {
 			sizing := s.Arbiter.Committed()
 			if chain = sizing.Chain(snapshot.Head); sizing.Err() != nil {
@@ -230,7 +232,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query catalog.Query, req 
 
 // checkIntact fails if a layer of this shard may be lost although its snapshots are listed.
 // Those may be on any shard, so it does not matter whether this one lists any.
-func (s *Shard) checkIntact(state catalog.State) error {
+func (s *Shard) checkIntact(state schema.State) error {
 	if state.Losses.Alarms > 0 {
 		return api.Errorf(api.InvalidArgument, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -180,6 +181,6 @@ func (s *Shard) changePolicy(ctx context.Context, f *form, token string, change 
 	if f.err != nil {
 		return f.err
 	}
-	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, tx.ChangePolicy(request, change) })
+	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, registry.ChangePolicy(tx, request, change) })
 	return err
 }

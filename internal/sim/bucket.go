@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -70,13 +71,13 @@ func (b *bucket) put(l *layer, intact bool) {
 func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
 
 func (b *bucket) Repository() ids.Repository { return "sim" }
-func (b *bucket) PresignPut(l catalog.Layer, _ [][32]byte) ([]store.Transfer, error) {
+func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
 func (b *bucket) RenewAfter() time.Duration { return store.TransferLife / 3 }
 
-func (b *bucket) PresignGet(l catalog.Layer) ([]store.Transfer, error) {
+func (b *bucket) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
@@ -92,7 +93,7 @@ func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _
 	return block, nil
 }
 
-func (b *bucket) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (b *bucket) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts, err := b.Verify(ctx, layers)
 	for _, l := range layers {
 		if verdicts[l.ID] && b.denies(layerDenied) {
@@ -110,7 +111,7 @@ func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.List
 	return pages
 }
 
-func (b *bucket) Verify(_ context.Context, layers []catalog.Layer) (verdicts catalog.Verdicts, err error) {
+func (b *bucket) Verify(_ context.Context, layers []schema.Layer) (verdicts catalog.Verdicts, err error) {
 	if len(layers) == 0 {
 		return nil, nil
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // An action is what one client, operator or fault does. Clients are careless:
@@ -189,7 +189,7 @@ func (w *world) specs(n int) []*api.LayerSpec {
 func (w *world) addTo(parent *layer) *request {
 	n := oneOf(w, 1, 1, 1, 2, 3)
 	if w.chance(0.004) {
-		n = catalog.MaxDepth - w.rand.IntN(2)
+		n = schema.MaxDepth - w.rand.IntN(2)
 	}
 	return w.grant(request{verb: add, layer: parent, specs: w.specs(n)})
 }

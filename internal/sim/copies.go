@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -273,7 +273,7 @@ func (w *world) meddle() {
 // unawareLoser names a running history that has lost the record, and has not stopped granting.
 func (w *world) unawareLoser() string {
 	for _, c := range w.histories {
-		if !c.off && c.leader().serving && c.grants() && w.referee.lacksRecord(c) && !c.state().Recovery.Unsettled() {
+		if !c.off && c.leader().serving && c.grants() && w.referee.lacksRecord(c) && !c.state().Recovery.Recovering() {
 			return fmt.Sprintf("granting without the record: %s has not noticed that it is foreign", c.name)
 		}
 	}
@@ -299,7 +299,7 @@ func (w *world) keepOriginal() {
 	w.eventually(func() string {
 		for _, c := range w.shards {
 			state := c.state()
-			if n := c.leader(); !n.serving || state.Recovery.Unsettled() || state.Losses.Missing+state.Losses.Alarms > 0 {
+			if n := c.leader(); !n.serving || state.Recovery.Recovering() || state.Losses.Missing+state.Losses.Alarms > 0 {
 				w.takeOverAll()
 				w.acceptAll()
 				return fmt.Sprintf("no progress: shard %d has not recovered", c.id)
@@ -323,7 +323,7 @@ func (w *world) mismatch() string {
 			for _, id := range w.referee.chain(head) {
 				kept[id] = true
 				state := stateIn(w.shards[id.Shard].ledger.view(id.Shard), id)
-				if state >= catalog.Condemned || state == catalog.Sealed && !w.bucket.intact(id) {
+				if state >= schema.Condemned || state == schema.Sealed && !w.bucket.intact(id) {
 					w.breach("settled broken: a reference to %v stands, but %v is gone", head, id)
 				}
 			}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -144,7 +144,7 @@ func (w *world) operate() {
 		w.client(0, w.registerNew)
 		w.client(0, func() { w.try(w.register(w.anyHolder())) })
 	}
-	if s := w.oracle.lastNamed[oneOf(w, names...)]; s != nil {
+	if s := w.oracle.lastNamed[oneOf(w, snapshotNames...)]; s != nil {
 		w.client(0, func() { w.try(w.end(s)) })
 	}
 	for range w.rand.IntN(4) {
@@ -191,7 +191,7 @@ func (w *world) mend() {
 		return ""
 	})
 	w.eventually(func() string {
-		if !h.settled || slices.ContainsFunc(h.states[:], func(s catalog.State) bool { return s.Losses.Missing > 0 }) {
+		if !h.settled || slices.ContainsFunc(h.states[:], func(s schema.State) bool { return s.Losses.Missing > 0 }) {
 			w.acceptAll()
 			return "no progress: the missing layers have not been given up"
 		}

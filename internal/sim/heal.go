@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -233,7 +234,7 @@ func (w *world) leftovers() string {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
 		}
-		if problems := c.ledger.view(c.id).RecountUsage(); len(problems) > 0 {
+		if problems := inspect.RecountUsage(c.ledger.view(c.id)); len(problems) > 0 {
 			return fmt.Sprintf("wrong counts: on shard %d, %s", c.id, problems[0])
 		}
 	}

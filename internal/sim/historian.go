@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -20,9 +21,9 @@ type historian struct {
 	claims       []*claim
 	claimsByName map[string]*claim
 	outcomes     map[*request]string
-	named        []catalog.Name
+	named        []schema.Name
 
-	states    [maxShards]catalog.State
+	states    [maxShards]schema.State
 	previous  [maxShards]version // the rows before the next commit
 	unresumed [maxShards]bool    // since it was forced
 	forcedAt  [maxShards]moment
@@ -59,16 +60,16 @@ func newHistorian(w *world) *historian {
 	}
 }
 
-func (v version) view(shard ids.Shard) *catalog.View { return catalog.NewView(shard, v) }
+func (v version) view(shard ids.Shard) *schema.View { return schema.NewView(shard, v) }
 
-func (h *historian) view(shard ids.Shard) *catalog.View { return h.w.shards[shard].ledger.view(shard) }
+func (h *historian) view(shard ids.Shard) *schema.View { return h.w.shards[shard].ledger.view(shard) }
 
 // stateIn returns Deleted for a layer that has no row.
-func stateIn(v *catalog.View, id ids.Layer) catalog.LayerState {
+func stateIn(v *schema.View, id ids.Layer) schema.LayerState {
 	if l, err := v.Layer(id); err == nil {
 		return l.State
 	}
-	return catalog.Deleted
+	return schema.Deleted
 }
 
 func (h *historian) hasRow(c *claim) bool {
@@ -88,13 +89,13 @@ func (h *historian) flaw(c *claim) string {
 		v := h.view(id.Shard)
 		mustBeSealed = mustBeSealed || id.Shard != c.chain[0].Shard
 		switch state := stateIn(v, id); {
-		case state >= catalog.Condemned:
+		case state >= schema.Condemned:
 			return fmt.Sprintf("%v is condemned or has no row", id)
-		case state == catalog.Open && mustBeSealed:
+		case state == schema.Open && mustBeSealed:
 			return fmt.Sprintf("%v is not sealed", id)
-		case state == catalog.Sealed && !h.w.bucket.intact(id):
+		case state == schema.Sealed && !h.w.bucket.intact(id):
 			return fmt.Sprintf("%v has no bytes", id)
-		case h.parents[id].Shard != id.Shard && v.Audit(binary.BigEndian.AppendUint64([]byte{'l'}, id.Serial)) != "":
+		case h.parents[id].Shard != id.Shard && inspect.CheckRow(v, binary.BigEndian.AppendUint64([]byte{'l'}, id.Serial)) != "":
 			return fmt.Sprintf("the link above %v is dead", id)
 		}
 	}
@@ -113,7 +114,7 @@ func (h *holder) number() uint32 {
 	return id.Number
 }
 
-// committed takes the keys that a commit has written. catalog/keys.go has their schema.
+// committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
 func (h *historian) committed(c *cluster, keys []string) {
 	v, before := h.view(c.id), h.states[c.id]
 	previous := h.previous[c.id]
@@ -129,10 +130,10 @@ func (h *historian) committed(c *cluster, keys []string) {
 		}
 	}
 	each('l', func(_ []byte, serial uint64) {
-		if l, err := v.Layer(ids.Layer{Shard: c.id, Serial: serial}); err == nil && l.State < catalog.Deleted {
+		if l, err := v.Layer(ids.Layer{Shard: c.id, Serial: serial}); err == nil && l.State < schema.Deleted {
 			if _, known := h.parents[l.ID]; !known {
 				h.parents[l.ID] = l.Parent
-			} else if l.State < catalog.Condemned && stateIn(previous.view(c.id), l.ID) >= catalog.Condemned {
+			} else if l.State < schema.Condemned && stateIn(previous.view(c.id), l.ID) >= schema.Condemned {
 				h.w.breach("reused ID: %v is made again, or lives again", l.ID)
 			}
 		}
@@ -145,13 +146,13 @@ func (h *historian) committed(c *cluster, keys []string) {
 	})
 	each('H', func(k []byte, serial uint64) {
 		id := ids.Hold{Shard: c.id, Holder: binary.BigEndian.Uint32(k[1:]), Serial: serial}
-		hold := append(v.Holds(id.Holder, serial-1, 1), catalog.Hold{})[0]
+		hold := append(v.Holds(id.Holder, serial-1, 1), schema.Hold{})[0]
 		if id.Holder != 0 {
 			h.written(&claim{name: id.String(), holder: id.Holder, serial: serial, stands: hold.ID == id}, hold.Layer)
 		}
 	})
 	each('l', func(_ []byte, serial uint64) {
-		if id := (ids.Layer{Shard: c.id, Serial: serial}); stateIn(v, id) >= catalog.Condemned {
+		if id := (ids.Layer{Shard: c.id, Serial: serial}); stateIn(v, id) >= schema.Condemned {
 			h.mustBeFree(id, "it is condemned or dropped")
 		}
 	})
@@ -176,7 +177,7 @@ func (h *historian) written(row *claim, head ids.Layer) {
 	case c == nil || row.stands || !c.stands:
 	case c.promised && !h.givenUp(c):
 		w.breach("reference lost: %s is gone, and nobody asked for that", c.name)
-	case c.promised && h.forcedAt[0] <= h.settledAt && slices.ContainsFunc(h.named, func(n catalog.Name) bool { return n.Snapshot.String() == c.name }):
+	case c.promised && h.forcedAt[0] <= h.settledAt && slices.ContainsFunc(h.named, func(n schema.Name) bool { return n.Snapshot.String() == c.name }):
 		w.breach("dangling name: %s is deleted, and has a name", c.name) // only one that shard 0 has got back could excuse that
 	default:
 		w.logf("%s ends", c.name)

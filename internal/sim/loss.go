@@ -4,7 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -48,29 +51,29 @@ func (h *historian) forced(c *cluster, lost version) {
 	h.countLosses(c.id, was, is)
 }
 
-func (h *historian) countLosses(shard ids.Shard, was, is *catalog.View) {
+func (h *historian) countLosses(shard ids.Shard, was, is *schema.View) {
 	w, before, after := h.w, was.State(), is.State()
 	w.reachIf(len(is.Holds(0, 0, maxSteps)) < len(was.Holds(0, 0, maxSteps)), linkHoldLost)
 	w.reachIf(after.Counts.Links != before.Counts.Links, linkForgotten)
 	w.reachIf(shard == 0 && after.Shards < before.Shards, listingLost)
 	w.reachIf(slices.ContainsFunc(h.fences, func(n uint32) bool { return !slices.Contains(is.Fenced(0, maxSteps), n) }), fenceLost)
 	w.reachIf(slices.ContainsFunc(h.named, h.dangles), nameDangled)
-	holders, _ := h.view(0).Holders(nil, "", ids.Holder{}, maxSteps)
+	holders, _ := registry.Holders(h.view(0), nil, "", ids.Holder{}, maxSteps)
 	w.reachIf(len(holders) < len(w.referee.hosts), holderLost)
 	for _, c := range h.claims {
 		for _, id := range c.chain {
 			if c.stands && id.Shard == shard && c.chain[0].Shard != shard {
-				w.reachIf(stateIn(is, id) == catalog.Open, sealLost)
-				w.reachIf(stateIn(is, id) == catalog.Deleted, chainLost)
+				w.reachIf(stateIn(is, id) == schema.Open, sealLost)
+				w.reachIf(stateIn(is, id) == schema.Deleted, chainLost)
 			}
 		}
 	}
 }
 
-func unsettled(s catalog.State) bool { return s.Recovery.Unsettled() }
+func unsettled(s schema.State) bool { return s.Recovery.Recovering() }
 
 // stateChanged notes a resume, and objects to an alarm on a settled shard.
-func (h *historian) stateChanged(shard ids.Shard, before catalog.State) {
+func (h *historian) stateChanged(shard ids.Shard, before schema.State) {
 	w, now := h.w, h.states[shard]
 	if unsettled(now) != unsettled(before) {
 		w.logf("shard %d is unsettled: %v", shard, unsettled(now))
@@ -116,7 +119,7 @@ func (h *historian) noteSettling() {
 		switch {
 		case !marked && flaw != "":
 			h.w.breach("settled broken: %s stands, but %s", c.name, flaw)
-		case marked && stateIn(h.view(head.Shard), head) >= catalog.Condemned:
+		case marked && stateIn(h.view(head.Shard), head) >= schema.Condemned:
 			h.w.breach("settled broken: %s stands, and its own layer was dropped", c.name)
 		case !marked:
 			c.promised = true
@@ -124,11 +127,11 @@ func (h *historian) noteSettling() {
 	}
 }
 
-func (h *historian) names() []catalog.Name {
-	return h.view(0).Names(ids.Snapshot{}, "", "", len(names))
+func (h *historian) names() []schema.Name {
+	return names.List(h.view(0), ids.Snapshot{}, "", "", len(snapshotNames))
 }
 
-func (h *historian) dangles(n catalog.Name) bool { return !h.claimsByName[n.Snapshot.String()].stands }
+func (h *historian) dangles(n schema.Name) bool { return !h.claimsByName[n.Snapshot.String()].stands }
 
 func (h *historian) checkNames() {
 	for _, n := range h.names() {
@@ -144,7 +147,7 @@ func (h *historian) namesChanged() {
 	h.named = h.names()
 	for _, n := range before {
 		removes := func(s *naming) bool { return s.req.Name == n.Name && s.req.Snapshot == "" }
-		if _, err := h.view(0).Name(n.Name); err != nil && h.claimsByName[n.Snapshot.String()].promised && !slices.ContainsFunc(h.w.oracle.namings, removes) {
+		if _, err := names.Get(h.view(0), n.Name); err != nil && h.claimsByName[n.Snapshot.String()].promised && !slices.ContainsFunc(h.w.oracle.namings, removes) {
 			h.w.breach("name lost: %s pointed to %v, and nobody has removed it", n.Name, n.Snapshot)
 		}
 	}
@@ -159,7 +162,7 @@ func (h *historian) checkLinks() {
 	}
 	held := map[link]bool{}
 	for _, c := range h.w.shards {
-		for _, hold := range h.view(c.id).LinkHolds(0, maxSteps) {
+		for _, hold := range recovery.LinkHolds(h.view(c.id), 0, maxSteps) {
 			held[link{hold.Token.Shard(), hold.Parent}] = true
 		}
 	}

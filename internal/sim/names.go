@@ -19,7 +19,7 @@ type naming struct {
 	refused       bool
 }
 
-var names = []string{"a:latest", "b:latest", "c:latest"}
+var snapshotNames = []string{"a:latest", "b:latest", "c:latest"}
 
 // rename points a name at a snapshot, often just as that is being deleted, and
 // then deletes what the name pointed to.
@@ -28,7 +28,7 @@ func (w *world) rename() {
 	if to == nil {
 		return
 	}
-	name := oneOf(w, names...)
+	name := oneOf(w, snapshotNames...)
 	old := w.oracle.lastNamed[name]
 	if w.chance(0.6) {
 		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
@@ -120,7 +120,7 @@ func (o *oracle) listed(told []*api.Name, asked moment) {
 	for _, n := range told {
 		to[n.Name] = n.Snapshot
 	}
-	for _, name := range names {
+	for _, name := range snapshotNames {
 		o.named(name, to[name], asked, nil)
 	}
 }

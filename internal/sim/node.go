@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
@@ -165,7 +167,7 @@ func (n *node) assumeOthersAreWell(ctx context.Context) error {
 	const neverStale = -1 << 40
 	return n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 		for id := range ids.Shard(maxShards) {
-			tx.HearLoad(catalog.ShardLoad{Shard: id, Age: neverStale})
+			policy.HearLoad(&tx.Tx, schema.ShardLoad{Shard: id, Age: neverStale})
 		}
 	})
 }

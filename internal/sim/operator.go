@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -128,7 +129,7 @@ func (w *world) acceptLoss(shard ids.Shard) {
 
 // read notes the findings that a shard's status has counted.
 func (o *operator) read(shard ids.Shard, rows version) {
-	for _, id := range rows.view(shard).MissingLayers(ids.Layer{}, maxSteps) {
+	for _, id := range recovery.MissingLayers(rows.view(shard), ids.Layer{}, maxSteps) {
 		o.missing[id] = true
 	}
 	rows.rows.Ascend("U", func(key string, _ []byte) bool {
@@ -148,4 +149,4 @@ func (w *world) acceptAll() {
 	}
 }
 
-func (c *cluster) state() catalog.State { return c.ledger.view(c.id).State() }
+func (c *cluster) state() schema.State { return c.ledger.view(c.id).State() }

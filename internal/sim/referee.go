@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -70,7 +72,7 @@ func (c *commit) issuedLayer(id ids.Layer) bool {
 
 // named returns the commit that prepared a record.
 func (r *referee) named(value string) *commit {
-	record, _ := catalog.ParseRecord(value)
+	record, _ := recovery.ParseRecord(value)
 	for _, p := range r.prepared[record.Epoch] {
 		if record.Number <= p.through {
 			return p.commit
@@ -91,7 +93,7 @@ func (r *referee) containsRecord(c *cluster) bool {
 	return !slices.Contains(r.w.bucket.recordsOf(c.id), "") && !r.lacksRecord(c)
 }
 
-// committed takes the keys that a commit has written. catalog/keys.go has their schema.
+// committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
 func (r *referee) committed(c *cluster, before version, keys []string) {
 	if len(keys) == 0 {
 		return
@@ -133,7 +135,7 @@ func (r *referee) committed(c *cluster, before version, keys []string) {
 func lastSerial(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) }
 
 // issue takes a new ID, which no history may have had before (I14), and which is a grant (I15).
-func (r *referee) issue(c *cluster, was *catalog.View, id string) {
+func (r *referee) issue(c *cluster, was *schema.View, id string) {
 	w := r.w
 	switch {
 	case r.issued[id]:
@@ -149,7 +151,7 @@ func (r *referee) issue(c *cluster, was *catalog.View, id string) {
 	w.reachIf(len(w.histories) > len(w.shards) && r.lacksRecord(c), grantedByLoser)
 }
 
-func (r *referee) layerWritten(c *cluster, was, is *catalog.View, serial uint64) {
+func (r *referee) layerWritten(c *cluster, was, is *schema.View, serial uint64) {
 	l, err := is.Layer(ids.Layer{Shard: c.id, Serial: serial})
 	if err != nil || l.Spec.Kind == "" { // it is a link or a stray
 		return
@@ -159,7 +161,7 @@ func (r *referee) layerWritten(c *cluster, was, is *catalog.View, serial uint64)
 	c.ledger.commit.made = append(c.ledger.commit.made, l.ID)
 }
 
-func (r *referee) snapshotWritten(c *cluster, was, is *catalog.View, id ids.Snapshot) {
+func (r *referee) snapshotWritten(c *cluster, was, is *schema.View, id ids.Snapshot) {
 	old, absent := was.Snapshot(id)
 	_, gone := is.Snapshot(id)
 	switch {
@@ -170,15 +172,15 @@ func (r *referee) snapshotWritten(c *cluster, was, is *catalog.View, id ids.Snap
 	}
 }
 
-func holdIn(v *catalog.View, id ids.Hold) (catalog.Hold, bool) {
+func holdIn(v *schema.View, id ids.Hold) (schema.Hold, bool) {
 	holds := v.Holds(id.Holder, id.Serial-1, 1)
 	if len(holds) == 0 || holds[0].ID != id {
-		return catalog.Hold{}, false
+		return schema.Hold{}, false
 	}
 	return holds[0], true
 }
 
-func (r *referee) holdWritten(c *cluster, was, is *catalog.View, id ids.Hold) {
+func (r *referee) holdWritten(c *cluster, was, is *schema.View, id ids.Hold) {
 	old, stood := holdIn(was, id)
 	hold, stands := holdIn(is, id)
 	switch {
@@ -215,17 +217,17 @@ func (r *referee) ended(name string, head ids.Layer) {
 
 // linkReleased objects if a history that contains its shard's record still has the
 // link (I15). After a takeover, the old history may finish what its record allowed.
-func (r *referee) linkReleased(is *catalog.View, hold catalog.Hold) {
+func (r *referee) linkReleased(is *schema.View, hold schema.Hold) {
 	from := hold.Token.Shard()
-	sameLink := func(h catalog.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
-	if r.replaced[from] || stateIn(is, hold.Layer) >= catalog.Condemned || slices.ContainsFunc(is.LinkHolds(0, maxSteps), sameLink) {
+	sameLink := func(h recovery.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
+	if r.replaced[from] || stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
 		return
 	}
 	for _, c := range r.w.histories {
 		if c.id != from || !r.containsRecord(c) {
 			continue
 		}
-		if pin, linked := c.ledger.view(from).LinkTo(hold.Layer); linked && pin.Token == hold.Token {
+		if pin, linked := recovery.PinOfLink(c.ledger.view(from), hold.Layer); linked && pin.Token == hold.Token {
 			r.w.breach("link released without proof: %s contains the record, and has a link to %v", c.name, hold.Layer)
 		}
 	}
@@ -234,15 +236,15 @@ func (r *referee) linkReleased(is *catalog.View, hold catalog.Hold) {
 		if value == "" {
 			continue
 		}
-		if pin, linked := r.named(value).view(from).LinkTo(hold.Layer); linked && pin.Token == hold.Token {
+		if pin, linked := recovery.PinOfLink(r.named(value).view(from), hold.Layer); linked && pin.Token == hold.Token {
 			r.w.breach("link released without proof: the record %s names a commit that has a link to %v", value, hold.Layer)
 		}
 	}
 }
 
 // registered requires that no two hosts ever get one number (I14).
-func (r *referee) registered(v *catalog.View) {
-	holders, _ := v.Holders([]byte(v.State().Secret), "", ids.Holder{}, maxSteps)
+func (r *referee) registered(v *schema.View) {
+	holders, _ := registry.Holders(v, []byte(v.State().Secret), "", ids.Holder{}, maxSteps)
 	for _, h := range holders {
 		if h.Host == "" {
 			continue // it was forgotten
@@ -256,7 +258,7 @@ func (r *referee) registered(v *catalog.View) {
 
 // stateWritten requires that a recovery looks for its layers only after it has written
 // its record (I15), and ends only when none is missing (I13).
-func (r *referee) stateWritten(c *cluster, before, now catalog.State) {
+func (r *referee) stateWritten(c *cluster, before, now schema.State) {
 	w := r.w
 	w.reachIf(now.Ownership.Foreign, foreignNoticed)
 	w.reachIf(now.Losses.Missing > 0, layerMarked)
@@ -265,14 +267,14 @@ func (r *referee) stateWritten(c *cluster, before, now catalog.State) {
 	if now.Ownership.Foreign && c.safe {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
-	if before.Recovery.UnderWay() && !now.Recovery.UnderWay() && now.Losses.Missing > 0 {
+	if before.Recovery.NotResumed() && !now.Recovery.NotResumed() && now.Losses.Missing > 0 {
 		w.breach("resumed without acceptance: %s has missing layers", c.name)
 	}
-	if before.Recovery.Walked() || !now.Recovery.Walked() {
+	if before.Recovery.Scanned() || !now.Recovery.Scanned() {
 		return
 	}
 	wroteSinceGoingBack := func(l landing) bool {
-		return c.ledger.commit.contains(l.commit) && !l.view(c.id).State().Recovery.Walked()
+		return c.ledger.commit.contains(l.commit) && !l.view(c.id).State().Recovery.Scanned()
 	}
 	if !slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], wroteSinceGoingBack) {
 		w.breach("walked before the write: %s has looked for its layers while another history could delete them", c.name)
@@ -285,7 +287,7 @@ func (r *referee) recordSent(n *node, bucket int, old, value string) {
 	w := r.w
 	c := n.cluster
 	this := r.named(value)
-	if record, _ := catalog.ParseRecord(value); record.Final {
+	if record, _ := recovery.ParseRecord(value); record.Final {
 		c.finalEpoch = n.replica.epoch
 	}
 	hadOne := func(l landing) bool { return !l.first && this.contains(l.commit) }
@@ -372,13 +374,13 @@ func (r *referee) protects(owner *cluster, chain []ids.Layer, deleter *cluster, 
 	if r.replaced[owner.id] || slices.ContainsFunc(chain[first:at+1], func(l ids.Layer) bool { return l.Shard != id.Shard }) {
 		return false
 	}
-	pin, _ := owner.ledger.view(owner.id).LinkTo(chain[first])
+	pin, _ := recovery.PinOfLink(owner.ledger.view(owner.id), chain[first])
 	return slices.ContainsFunc(r.linkPins[pin.Token], deleter.ledger.commit.contains)
 }
 
 func (r *referee) covers(landed []landing, history *commit, id ids.Layer) bool {
 	for _, l := range slices.Backward(landed) {
-		if stateIn(l.view(id.Shard), id) == catalog.Condemned && history.contains(l.commit) {
+		if stateIn(l.view(id.Shard), id) == schema.Condemned && history.contains(l.commit) {
 			return true
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -146,7 +146,7 @@ func (o *oracle) granted(r *request, name string, asked moment) bool {
 		o.w.failf("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.doom)
 	case r.snapshot != nil && r.snapshot.ended.before(r.arrived):
 		o.w.failf("ended reference lives again: %v was granted", r)
-	case r.depth() > catalog.MaxDepth:
+	case r.depth() > schema.MaxDepth:
 		o.w.failf("chain too deep: %v was granted", r)
 	}
 	return o.decided(r, name, asked)
@@ -206,7 +206,7 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	case reason == api.HolderFenced:
 		rightly = r.holder.fenceAsked && w.reach(refusedFenced)
 	case reason == api.ChainTooDeep:
-		rightly = r.depth() > catalog.MaxDepth && w.reach(refusedTooDeep)
+		rightly = r.depth() > schema.MaxDepth && w.reach(refusedTooDeep)
 	case r.snapshot != nil:
 		rightly = (gone || reason == api.SnapshotDeleted) && r.snapshot.endAsked
 	case r.layer == nil:

@@ -68,7 +68,7 @@ func (w *world) abandonLinks() {
 func (w *world) forkAndLose() {
 	w.forkAround()
 	if s := w.anySnapshot(); s != nil {
-		w.try(w.setName(w.newNaming(oneOf(w, names...), s)))
+		w.try(w.setName(w.newNaming(oneOf(w, snapshotNames...), s)))
 	}
 	w.force(w.shards[w.template.id.Shard], 0)
 }
@@ -77,7 +77,7 @@ func (w *world) nameAndDrop() {
 	w.forkAround()
 	// A start that is forced on shard 0 would end both sides of the call.
 	elsewhere := slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil || r.layer.id.Shard == 0 })
-	if s, name := lately(w, elsewhere), oneOf(w, names...); s != nil {
+	if s, name := lately(w, elsewhere), oneOf(w, snapshotNames...); s != nil {
 		w.try(w.setName(w.newNaming(name, s)))
 		if w.trap.call == "ClearSnapshot" {
 			w.try(w.setName(w.newNaming(name, nil)))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -40,7 +41,7 @@ func (l *Layers) bucket(id ids.Layer) Bucket { return l.buckets[id.Bucket(len(l.
 
 // PresignPut allows the upload of exactly the declared bytes, once. It takes
 // the checksum of each of the layer's objects, and returns a request for each.
-func (l *Layers) PresignPut(layer catalog.Layer, sums [][32]byte) (puts []Transfer, err error) {
+func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfer, err error) {
 	puts = make([]Transfer, layer.Spec.Objects())
 	if len(sums) != len(puts) || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
 		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
@@ -55,7 +56,7 @@ func (l *Layers) PresignPut(layer catalog.Layer, sums [][32]byte) (puts []Transf
 }
 
 // PresignGet allows a layer to be read. It returns a request for each of its objects.
-func (l *Layers) PresignGet(layer catalog.Layer) (gets []Transfer, err error) {
+func (l *Layers) PresignGet(layer schema.Layer) (gets []Transfer, err error) {
 	gets = make([]Transfer, layer.Spec.Objects())
 	for n := range gets {
 		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), TransferLife)

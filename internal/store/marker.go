@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -238,7 +238,7 @@ func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Reposit
 	if err != nil {
 		return err
 	}
-	record, _ := catalog.ParseRecord(string(text)) // one that is damaged says nothing
+	record, _ := recovery.ParseRecord(string(text)) // one that is damaged says nothing
 	if record.Buckets != 0 && record.Buckets != count {
 		return fmt.Errorf("%w: the repository has %d stores, and the file lists %d; use the stores that the nodes have, in the same order",
 			ErrForeign, record.Buckets, count)
@@ -254,7 +254,7 @@ func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 	if err != nil || records[0].Data == nil {
 		return false, err
 	}
-	record, err := catalog.ParseRecord(string(records[0].Data))
+	record, err := recovery.ParseRecord(string(records[0].Data))
 	return record.Generation >= l.generation, err
 }
 

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -78,8 +78,8 @@ func (n *testNode) claimSerials() error {
 	return err
 }
 
-func layerOfSize(size int64) catalog.Layer {
-	return catalog.Layer{ID: ids.Layer{Serial: 1}, Spec: catalog.Spec{Size: size, SHA256: sha256.Sum256(make([]byte, size))}}
+func layerOfSize(size int64) schema.Layer {
+	return schema.Layer{ID: ids.Layer{Serial: 1}, Spec: schema.Spec{Size: size, SHA256: sha256.Sum256(make([]byte, size))}}
 }
 
 func (n *testNode) allowUpload(size int64) error {
@@ -144,8 +144,8 @@ func (n *testNode) wantNoLayerTouched() {
 		"an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
 		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Revoke(ctx, "x", "y"),
 	}
-	_, errs["a verification"] = n.Verify(ctx, []catalog.Layer{layer})
-	_, errs["a look"] = n.Present(ctx, []catalog.Layer{layer})
+	_, errs["a verification"] = n.Verify(ctx, []schema.Layer{layer})
+	_, errs["a look"] = n.Present(ctx, []schema.Layer{layer})
 	_, _, errs["a listing"] = n.List(ctx, layer.ID, len(n.buckets)-1)
 	n.wantRefusals(errs)
 	_, err := n.PresignGet(layer)

@@ -16,6 +16,7 @@ import (
 	"testing/iotest"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -68,8 +69,8 @@ func meagreLayers() (*Layers, *meagre) {
 }
 
 // add stores a layer, in parts of 1 KiB if it is larger than that.
-func (m *meagre) add(serial uint64, size int) catalog.Layer {
-	l := catalog.Layer{ID: ids.Layer{Serial: serial}, Spec: catalog.Spec{Size: int64(size)}}
+func (m *meagre) add(serial uint64, size int) schema.Layer {
+	l := schema.Layer{ID: ids.Layer{Serial: serial}, Spec: schema.Spec{Size: int64(size)}}
 	if size > 1<<10 {
 		l.Spec.PartShift = 10
 	}
@@ -85,7 +86,7 @@ func (m *meagre) add(serial uint64, size int) catalog.Layer {
 }
 
 // verifyToTheEnd repeats Verify, as a host that seals does.
-func verifyToTheEnd(t *testing.T, layers *Layers, chain ...catalog.Layer) catalog.Verdicts {
+func verifyToTheEnd(t *testing.T, layers *Layers, chain ...schema.Layer) catalog.Verdicts {
 	t.Helper()
 	for range 100 {
 		verdicts, err := layers.Verify(t.Context(), chain)
@@ -102,7 +103,7 @@ func verifyToTheEnd(t *testing.T, layers *Layers, chain ...catalog.Layer) catalo
 
 func TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort(t *testing.T) {
 	layers, bucket := meagreLayers()
-	chain := []catalog.Layer{bucket.add(1, 0), bucket.add(2, 250), bucket.add(3, 700), bucket.add(4, 3000)}
+	chain := []schema.Layer{bucket.add(1, 0), bucket.add(2, 250), bucket.add(3, 700), bucket.add(4, 3000)}
 	verdicts := verifyToTheEnd(t, layers, chain...)
 	for _, l := range chain {
 		if !verdicts[l.ID] {
@@ -118,7 +119,7 @@ func TestVerifyStartsAgainWithAnObjectThatChanged(t *testing.T) {
 	for n := range 3 {
 		layers, bucket := meagreLayers()
 		l := bucket.add(1, 3000)
-		if verdicts, _ := layers.Verify(t.Context(), []catalog.Layer{l}); len(verdicts) > 0 {
+		if verdicts, _ := layers.Verify(t.Context(), []schema.Layer{l}); len(verdicts) > 0 {
 			t.Fatal("there is a verdict before all was read")
 		}
 		bucket.objects[layers.repository.PartKey(l.ID, n)][0]++
@@ -130,9 +131,9 @@ func TestVerifyStartsAgainWithAnObjectThatChanged(t *testing.T) {
 
 func TestAbandonedReadingsAreBounded(t *testing.T) {
 	layers, bucket := meagreLayers()
-	wanted := []catalog.Layer{bucket.add(1, 1000)}
+	wanted := []schema.Layer{bucket.add(1, 1000)}
 	for serial := range uint64(2 * maxReadings) {
-		_, _ = layers.Verify(t.Context(), []catalog.Layer{bucket.add(serial+2, 101)})
+		_, _ = layers.Verify(t.Context(), []schema.Layer{bucket.add(serial+2, 101)})
 		if serial%1000 == 0 {
 			_, _ = layers.Verify(t.Context(), wanted)
 		}
@@ -150,7 +151,7 @@ func TestEveryObjectOfALayerCounts(t *testing.T) {
 		key := layers.repository.PartKey(l.ID, n)
 		data := bucket.objects[key]
 		delete(bucket.objects, key)
-		verdicts, err := layers.Present(t.Context(), []catalog.Layer{l})
+		verdicts, err := layers.Present(t.Context(), []schema.Layer{l})
 		if err != nil || verdicts[l.ID] || bucket.sent > 0 {
 			t.Errorf("without object %d: got %v (%v), after reading %d bytes", n, verdicts, err, bucket.sent)
 		}
@@ -168,7 +169,7 @@ func TestReadTailsFindsWhatAHeadMisses(t *testing.T) {
 	l := bucket.add(2, 3000)
 	for n := range 3 {
 		bucket.hollow = layers.repository.PartKey(l.ID, n)
-		verdicts, err := layers.ReadTails(t.Context(), []catalog.Layer{whole, l})
+		verdicts, err := layers.ReadTails(t.Context(), []schema.Layer{whole, l})
 		if err != nil || !verdicts[whole.ID] || verdicts[l.ID] {
 			t.Errorf("object %d has lost its end unnoticed: got %v (%v)", n, verdicts, err)
 		}

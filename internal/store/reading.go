@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -91,7 +91,7 @@ func (r *readings) forget(id ids.Layer) {
 
 // read hashes what is left of a layer, and returns nil if its checksum is the
 // declared one. The heads are what the store has just said about its objects.
-func (l *Layers) read(ctx context.Context, layer catalog.Layer, heads []Head) error {
+func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head) error {
 	r := l.readings.of(layer.ID)
 	if err := r.turn.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w by another call: %v", ErrUnfinished, err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/parts"
 )
 
@@ -24,25 +25,25 @@ const (
 //
 // If the store keeps no checksums, Verify reads the bytes. When it is cut short,
 // the next call for the same layer goes on where this one stopped.
-func (l *Layers) Verify(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return l.verify(ctx, layers, false)
 }
 
 // ReadAll is like Verify, but reads every byte even if the store keeps checksums.
-func (l *Layers) ReadAll(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return l.verify(ctx, layers, true)
 }
 
 // Present is like Verify, but never reads a layer's bytes. It compares the
 // size of each object, and the checksum if the store keeps one.
-func (l *Layers) Present(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (l *Layers) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	_, answers := l.heads(ctx, layers)
 	return judge(layers, answers)
 }
 
 // ReadTails is like Present, and also reads the last bytes of each object. Ceph
 // keeps the start of an object with its name, and can lose the rest unnoticed.
-func (l *Layers) ReadTails(ctx context.Context, layers []catalog.Layer) (catalog.Verdicts, error) {
+func (l *Layers) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	_, answers := l.heads(ctx, layers)
 	eachObject(layers, answers, func(i, n int) error {
 		size := layers[i].Spec.ObjectSize(n)
@@ -61,7 +62,7 @@ func (l *Layers) ReadTails(ctx context.Context, layers []catalog.Layer) (catalog
 	return judge(layers, answers)
 }
 
-func (l *Layers) verify(ctx context.Context, layers []catalog.Layer, always bool) (catalog.Verdicts, error) {
+func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers)
 	var read []int // indexes of the layers whose bytes must be read
 	for i, layer := range layers {
@@ -87,7 +88,7 @@ func (l *Layers) verify(ctx context.Context, layers []catalog.Layer, always bool
 
 // heads asks about every object of the layers. A layer's answer is nil if all
 // that the store says agrees with its row.
-func (l *Layers) heads(ctx context.Context, layers []catalog.Layer) (heads [][]Head, answers []error) {
+func (l *Layers) heads(ctx context.Context, layers []schema.Layer) (heads [][]Head, answers []error) {
 	heads = make([][]Head, len(layers))
 	for i, layer := range layers {
 		heads[i] = make([]Head, layer.Spec.Objects())
@@ -111,7 +112,7 @@ func (l *Layers) heads(ctx context.Context, layers []catalog.Layer) (heads [][]H
 }
 
 // storedChecksum returns a layer's checksum, if the store keeps one for each of its objects.
-func storedChecksum(spec catalog.Spec, heads []Head) (sum [sha256.Size]byte, stored bool) {
+func storedChecksum(spec schema.Spec, heads []Head) (sum [sha256.Size]byte, stored bool) {
 	sums := make([][sha256.Size]byte, len(heads))
 	for n, head := range heads {
 		if !head.HasChecksum {
@@ -123,7 +124,7 @@ func storedChecksum(spec catalog.Spec, heads []Head) (sum [sha256.Size]byte, sto
 }
 
 // layerChecksum returns a layer's checksum, given those of its objects.
-func layerChecksum(spec catalog.Spec, sums [][sha256.Size]byte) [sha256.Size]byte {
+func layerChecksum(spec schema.Spec, sums [][sha256.Size]byte) [sha256.Size]byte {
 	if spec.PartShift == 0 {
 		return sums[0]
 	}
@@ -132,7 +133,7 @@ func layerChecksum(spec catalog.Spec, sums [][sha256.Size]byte) [sha256.Size]byt
 
 // eachObject calls check for object n of layer i, side by side, for all the
 // layers whose answer is still nil. It then sets those answers.
-func eachObject(layers []catalog.Layer, answers []error, check func(i, n int) error) {
+func eachObject(layers []schema.Layer, answers []error, check func(i, n int) error) {
 	type object struct{ layer, n int }
 	var objects []object
 	errs := make([][]error, len(layers))
@@ -170,7 +171,7 @@ func clearest(errs []error) error {
 func decides(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) }
 
 // judge turns each clear answer into a verdict.
-func judge(layers []catalog.Layer, answers []error) (catalog.Verdicts, error) {
+func judge(layers []schema.Layer, answers []error) (catalog.Verdicts, error) {
 	verdicts := make(catalog.Verdicts, len(layers))
 	var unclear error
 	for i, err := range answers {

@@ -14,6 +14,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -50,7 +52,7 @@ func (f *Fencer) Run(ctx context.Context) {
 
 func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 	view := f.Watch.arbiter.Committed()
-	due := slices.DeleteFunc(view.AllWatched(), func(h catalog.Watched) bool { return h.SuspectSince == 0 || !f.due(h.Number) })
+	due := slices.DeleteFunc(view.AllWatched(), func(h schema.Watched) bool { return h.SuspectSince == 0 || !f.due(h.Number) })
 	machines := f.Watch.machinesOf(view, due)
 	if view.Err() != nil {
 		return 0, view.Err()
@@ -63,7 +65,7 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 		f.turns[suspect.Number] = f.round
 		f.machineTurns[machines[suspect.Number]] = f.round
 		// The commit also proves that this node still leads.
-		h, err := arbiter.Decide(ctx, f.Watch.arbiter, arbiter.Background, func(tx *catalog.Tx) (*catalog.Holder, error) {
+		h, err := arbiter.Decide(ctx, f.Watch.arbiter, arbiter.Background, func(tx *catalog.Tx) (*schema.Holder, error) {
 			return fenceable(tx, suspect.Number), nil
 		})
 		if err != nil {
@@ -82,7 +84,7 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 // queue orders a round's suspects. Every machine has one considered before any has
 // a second, and those that have waited longest go first. So neither hosts for
 // which the agent keeps failing, nor one that invents suspects, use up the rounds.
-func (f *Fencer) queue(due []catalog.Watched, machines map[uint32]string) []catalog.Watched {
+func (f *Fencer) queue(due []schema.Watched, machines map[uint32]string) []schema.Watched {
 	turns := map[uint32]int{}
 	machineTurns := map[string]int{}
 	for _, h := range due { // the rest are forgotten
@@ -92,15 +94,15 @@ func (f *Fencer) queue(due []catalog.Watched, machines map[uint32]string) []cata
 	f.turns = turns
 	f.machineTurns = machineTurns
 
-	slices.SortStableFunc(due, func(a, b catalog.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
+	slices.SortStableFunc(due, func(a, b schema.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
 	place := map[uint32]int{} // among the suspects of its own machine
 	queued := map[string]int{}
 	for _, h := range due {
 		place[h.Number] = queued[machines[h.Number]]
 		queued[machines[h.Number]]++
 	}
-	due = slices.DeleteFunc(due, func(h catalog.Watched) bool { return place[h.Number] >= f.Config.AtOnce })
-	slices.SortStableFunc(due, func(a, b catalog.Watched) int {
+	due = slices.DeleteFunc(due, func(h schema.Watched) bool { return place[h.Number] >= f.Config.AtOnce })
+	slices.SortStableFunc(due, func(a, b schema.Watched) int {
 		return cmp.Or(
 			cmp.Compare(place[a.Number], place[b.Number]),
 			cmp.Compare(machineTurns[machines[a.Number]], machineTurns[machines[b.Number]]),
@@ -115,13 +117,13 @@ var plainName = regexp.MustCompile(`^[[:alnum:]][\w.:-]*(/[[:alnum:]][\w.:-]*)*$
 
 // fenceable returns the holder if the agent may be run for it. A host chooses the
 // end of its name, and one like "a/../b" could make an agent power off another.
-func fenceable(tx *catalog.Tx, holder uint32) *catalog.Holder {
-	h, ok := tx.Fenceable(holder)
+func fenceable(tx *catalog.Tx, holder uint32) *schema.Holder {
+	h, ok := registry.Fenceable(tx, holder)
 	if !ok {
 		return nil
 	}
 	if !plainName.MatchString(h.Host) || !plainName.MatchString(h.BootID) {
-		tx.NotFenced(holder, "the agent was not run, because it could misread the host's name or boot ID; fence the holder by hand")
+		registry.NotFenced(tx, holder, "the agent was not run, because it could misread the host's name or boot ID; fence the holder by hand")
 		return nil
 	}
 	return &h
@@ -129,7 +131,7 @@ func fenceable(tx *catalog.Tx, holder uint32) *catalog.Holder {
 
 func (f *Fencer) due(holder uint32) bool { return f.Watch.silence(holder) > f.Config.After }
 
-func (f *Fencer) fence(ctx context.Context, h catalog.Holder) {
+func (f *Fencer) fence(ctx context.Context, h schema.Holder) {
 	silence := f.Watch.silence(h.ID.Number)
 	log := f.Watch.log.With("holder", h.ID, "host", h.Host)
 	log.Warn("running the fence agent")
@@ -140,7 +142,7 @@ func (f *Fencer) fence(ctx context.Context, h catalog.Holder) {
 		log.Warn("the fence agent failed, so the holder keeps its holds", "error", err)
 		why := record(fmt.Sprintf("the agent on %s failed: %v", f.Node, err))
 		// If this is lost, the next round notes it again.
-		_ = f.Watch.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.NotFenced(h.ID.Number, why) })
+		_ = f.Watch.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { registry.NotFenced(tx, h.ID.Number, why) })
 		return
 	}
 	// The host is off, whatever heartbeats were still on their way.
@@ -155,13 +157,13 @@ func (f *Fencer) fence(ctx context.Context, h catalog.Holder) {
 // fenceBoot fences a holder, and the parts of its host that share its boot, such
 // as "web-17/cli". They send no heartbeats, so nothing else would end their holds.
 // They go first, because the suspect is what brings the agent back after a failure.
-func (f *Fencer) fenceBoot(ctx context.Context, h catalog.Holder, reason string) error {
+func (f *Fencer) fenceBoot(ctx context.Context, h schema.Holder, reason string) error {
 	view := f.Watch.arbiter.Committed()
-	parts, _ := view.Holders([]byte(view.State().Secret), h.Host+"/", ids.Holder{}, math.MaxInt) // only a page's start can be refused
+	parts, _ := registry.Holders(view.View, []byte(view.State().Secret), h.Host+"/", ids.Holder{}, math.MaxInt) // only a page's start can be refused
 	if view.Err() != nil {
 		return view.Err()
 	}
-	parts = slices.DeleteFunc(parts, func(part catalog.Holder) bool { return part.BootID != h.BootID || part.Fenced || part.Watched })
+	parts = slices.DeleteFunc(parts, func(part schema.Holder) bool { return part.BootID != h.BootID || part.Fenced || part.Watched })
 	var failed error
 	for _, holder := range append(parts, h) {
 		// An error may only mean that one shard is down, and the fence is recorded all the same.

@@ -18,6 +18,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
@@ -76,7 +79,7 @@ func (w *Watch) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.
 		}
 	}
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
-		err := tx.Heard(holder)
+		err := registry.Heard(tx, holder)
 		if err == nil {
 			w.hear(holder.Number, req.Problems)
 		}
@@ -132,7 +135,7 @@ func (w *Watch) look(ctx context.Context) (time.Duration, error) {
 		if err := w.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for _, holder := range some {
 				if silent(holder) {
-					tx.Suspect(holder)
+					registry.Suspect(tx, holder)
 				}
 			}
 		}); err != nil {
@@ -146,7 +149,7 @@ func (w *Watch) look(ctx context.Context) (time.Duration, error) {
 // machinesOf returns each holder's machine, which is its host's name up to the
 // first slash. One credential can register any number of holders, but they all
 // have the same machine. So whatever must be fair counts machines.
-func (w *Watch) machinesOf(view catalog.Committed, all []catalog.Watched) map[uint32]string {
+func (w *Watch) machinesOf(view catalog.Committed, all []schema.Watched) map[uint32]string {
 	w.mu.Lock()
 	known := w.machines
 	w.mu.Unlock()
@@ -159,7 +162,7 @@ func (w *Watch) machinesOf(view catalog.Committed, all []catalog.Watched) map[ui
 			unknown = append(unknown, h.Number)
 		}
 	}
-	for _, h := range view.HoldersByNumber(unknown) {
+	for _, h := range inspect.HoldersByNumber(view.View, unknown) {
 		machines[h.ID.Number], _, _ = strings.Cut(h.Host, "/")
 	}
 	return machines
@@ -167,7 +170,7 @@ func (w *Watch) machinesOf(view catalog.Committed, all []catalog.Watched) map[ui
 
 // review decides whether this node has been hearing since its last look, and
 // returns the holders that are not suspects yet.
-func (w *Watch) review(all []catalog.Watched, machines map[uint32]string) (trusted []uint32) {
+func (w *Watch) review(all []schema.Watched, machines map[uint32]string) (trusted []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, late := w.clock.Monotonic(), 0

@@ -16,6 +16,8 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -59,9 +61,9 @@ func newFleet(t *testing.T, hosts int) *fleet {
 	f := &fleet{T: t, rows: memory.New(), broken: func(string) bool { return false }}
 	f.failOver()
 	f.check(f.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
-		tx.Found("secret", 1)
+		registry.Found(tx, "secret", 1)
 		for i := range hosts {
-			h, _ := tx.Register(fmt.Sprint("h", i), "boot")
+			h, _ := registry.Register(tx, fmt.Sprint("h", i), "boot")
 			f.holders = append(f.holders, h.String())
 		}
 	}))
@@ -154,7 +156,7 @@ func TestSilenceMakesASuspectAndOnlyTheAgentFences(t *testing.T) {
 	f.same(f.round(), "h1")
 	f.want("ufwww")
 	f.same(f.list()[1].FenceReason, "after 5m10s of silence, the agent on node reported success: power is off")
-	if _, err := f.watch.Heartbeat(t.Context(), &api.HeartbeatRequest{Holder: f.holders[1]}); err != catalog.HolderFenced {
+	if _, err := f.watch.Heartbeat(t.Context(), &api.HeartbeatRequest{Holder: f.holders[1]}); err != schema.HolderFenced {
 		t.Fatalf("a zombie's heartbeat got %v", err)
 	}
 }

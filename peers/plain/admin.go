@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -79,9 +79,9 @@ func (s *Server) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*a
 			if depths[i] = above + 1; f.Back > 0 {
 				parent, depths[i] = id-uint64(f.Back), depths[i-int(f.Back)]+1
 			}
-			layers = append(layers, []any{id, parent, f.Size, depths[i], int(api.LayerState_LAYER_STATE_SEALED), catalog.FillerName, f.Sha256})
+			layers = append(layers, []any{id, parent, f.Size, depths[i], int(api.LayerState_LAYER_STATE_SEALED), schema.SyntheticName, f.Sha256})
 			if f.Publish {
-				snapshots = append(snapshots, []any{id, id, catalog.FillerName})
+				snapshots = append(snapshots, []any{id, id, schema.SyntheticName})
 			}
 		}
 		if _, err := tx.CopyFrom(ctx, pgx.Identifier{"layers"}, []string{"id", "parent", "size", "depth", "state", "kind", "sha256"}, pgx.CopyFromRows(layers)); err != nil {

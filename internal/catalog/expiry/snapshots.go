@@ -1,0 +1,122 @@
+package expiry
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Retention deletes snapshots on a tenant's behalf, with DeleteSnapshot, so it spares names
+// and ends no hold. Package retention chooses them outside the order. This file has what
+// must be checked again in the decision that deletes. See journal/retention.md.
+
+// SetExpiry makes a snapshot expire so many milliseconds from now, or never if that is 0.
+// It returns the snapshot as it is today.
+func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64) (schema.Snapshot, error) {
+	err := tx.ChangeOnce(req, func() error {
+		s, err := tx.Snapshot(id)
+		if err != nil {
+			return err
+		}
+		policy.UnindexExpiry(&tx.Tx, &s)
+		s.Expires = policy.ExpiryAfter(&tx.Tx, req.Token, ttl)
+		policy.IndexExpiry(&tx.Tx, &s)
+		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+		return nil
+	})
+	if err != nil {
+		return schema.Snapshot{}, err
+	}
+	today, gone := tx.Snapshot(id)
+	today.Deleted = gone != nil
+	return today, nil
+}
+
+// An Position is a place in the list of snapshots by their expiry. The zero value is its start.
+type Position struct {
+	At       int64
+	Snapshot ids.Snapshot
+}
+
+// Expired lists the snapshots after a place that had expired by a time.
+func Expired(v *schema.View, after Position, now int64, limit int) (found []Position) {
+	from := schema.ExpiryKey(after.At, after.Snapshot.Serial+1)
+	v.Scan(from, schema.ExpiryKey(max(now, after.At), 0), limit, func(k schema.Key, _ []byte) {
+		found = append(found, Position{int64(k.SerialAt(1)), ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}})
+	})
+	return found
+}
+
+// RetentionTime returns a time that has certainly passed. It comes from the horizon, so a
+// clock that jumps does not move it, and it lags by the time that the shard had no leader.
+func RetentionTime(tx *catalog.Tx) int64 { return tx.State.Horizon + tx.Env.Window }
+
+// ErrRetentionPaused and ErrRuleChanged say why retention has deleted nothing.
+var (
+	ErrRetentionPaused = errors.New("retention is paused")
+	ErrRuleChanged     = errors.New("the namespace's retention rule has changed, or has yet to reach this shard")
+)
+
+// MayRetain returns nil if retention may act on what this shard says. A shard that has gone
+// back in time may have forgotten a name, a later expiry or the removal of a rule. It may also
+// show snapshots that are deleted or damaged. So retention waits whenever the collector does.
+func MayRetain(s *schema.State) error {
+	if why := s.WhyPaused(); why != "" {
+		return fmt.Errorf("%w with the collector: %s", ErrRetentionPaused, why)
+	}
+	if s.Recovery.NotResumed() || s.Ownership.Waiting || s.Ownership.Searching {
+		return fmt.Errorf("%w until the shard is sure that it has lost no commits", ErrRetentionPaused)
+	}
+	return s.Serving()
+}
+
+// Due is retention's reason to delete some snapshots.
+type Due struct {
+	// If Rule is not 0, it is the version of the namespace's rule that chose them.
+	Namespace string
+	Rule      uint64
+	// Otherwise they had expired by this time, which several nodes' clocks have reached.
+	Now int64
+}
+
+// A Deleting is a snapshot that retention wants deleted, and the ticket that shard 0 has cleared, if any.
+type Deleting struct {
+	ID     ids.Snapshot
+	Intent uint64
+}
+
+// DeleteDue deletes those of some snapshots that are still due, and says how many. It returns
+// the ones that may have a name, with the tickets that shard 0 must clear first (I11).
+func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toClear []Deleting, err error) {
+	if err := MayRetain(tx.State); err != nil {
+		return 0, nil, err
+	}
+	if due.Rule != 0 && due.Rule != tx.Usage().RuleVersion(due.Namespace) {
+		return 0, nil, ErrRuleChanged
+	}
+	for _, d := range snapshots {
+		s, gone := tx.Snapshot(d.ID)
+		if gone != nil {
+			continue
+		}
+		switch {
+		case due.Rule != 0 && s.Namespace == due.Namespace && s.Expires == 0:
+			s.Deleter = schema.ByRule
+		case due.Rule == 0 && s.Expires != 0 && s.Expires < min(due.Now, RetentionTime(tx)):
+			s.Deleter = schema.ByExpiry
+		default:
+			continue
+		}
+		if ticket := tx.DeleteSnapshotRow(s, d.Intent); ticket != 0 {
+			toClear = append(toClear, Deleting{d.ID, ticket})
+			continue
+		}
+		deleted++
+		tx.State.Counts.Expired++
+	}
+	return deleted, toClear, nil
+}

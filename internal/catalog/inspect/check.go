@@ -1,0 +1,184 @@
+package inspect
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// CheckPage checks up to limit rows of any table, starting after a key, or at
+// the first if it is nil. It returns the keys of the rows that disagree with
+// others, and the last key seen, or nil at the end. On a live shard a
+// disagreement may be an accident of timing, so Audit must confirm it in a Tx.
+func CheckPage(v *schema.View, after []byte, limit int) (suspects [][]byte, last []byte) {
+	const firstKey, endKey = " ", "\x7f"
+	from := schema.Key(firstKey)
+	if after != nil {
+		from = schema.Key(bytes.Clone(after)).Tag(0)
+	}
+	var keys, values [][]byte
+	v.Scan(from, schema.Key(endKey), limit, func(k schema.Key, data []byte) {
+		keys, values = append(keys, bytes.Clone(k)), append(values, bytes.Clone(data))
+	})
+	for i, k := range keys {
+		if check(v, k, values[i]) != "" {
+			suspects = append(suspects, k)
+		}
+	}
+	if len(keys) == limit {
+		last = keys[limit-1]
+	}
+	return suspects, last
+}
+
+// CheckRow says what is wrong with one row, or returns "".
+func CheckRow(v *schema.View, k []byte) string {
+	if data, found := v.GetBytes(k); found {
+		if problem := check(v, k, data); problem != "" {
+			return fmt.Sprintf("shard %d, row %c %x: %s", v.Shard, k[0], k[1:], problem)
+		}
+	}
+	return ""
+}
+
+func check(v *schema.View, k schema.Key, data []byte) string {
+	switch k[0] {
+	case schema.TableLayer:
+		l := schema.Layer{ID: v.LayerID(k.LastSerial())}
+		if !schema.Decode(data, &l) {
+			return "the layer is damaged"
+		}
+		return checkLayer(v, l)
+	case schema.TableSnapshot:
+		s := schema.Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}
+		if !schema.Decode(data, &s) {
+			return "the snapshot is damaged"
+		}
+		return checkSnapshot(v, s)
+	case schema.TableHold:
+		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
+		if !schema.Decode(data, &h) {
+			return "the hold is damaged"
+		}
+		return checkHold(v, h)
+	case schema.TableReference:
+		return checkReference(v, k)
+	case schema.TableDyingChild:
+		if child, found := v.LayerOrLink(k.LastSerial()); !found || child.State != schema.Condemned || child.ParentRow != k.SerialAt(1) {
+			return fmt.Sprintf("%v waits for a child that is not being deleted", v.LayerID(k.SerialAt(1)))
+		}
+	case schema.TableName:
+		return checkName(v, k, data)
+	}
+	return ""
+}
+
+func checkLayer(v *schema.View, l schema.Layer) string {
+	if l.ParentRow == 0 || l.Orphan || l.State == schema.Deleted {
+		return ""
+	}
+	parent, found := v.LayerOrLink(l.ParentRow)
+	switch {
+	case l.State == schema.Condemned && !v.Has(schema.DyingChildKey(l.ParentRow, l.ID.Serial)):
+		return fmt.Sprintf("the parent of %v does not wait for its deletion", l.ID)
+	case l.State == schema.Condemned:
+		// Its parent may have been dropped, when an operator accepted a loss.
+		return ""
+	case !found || !parent.State.Usable():
+		return fmt.Sprintf("the parent of %v went before it", l.ID)
+	case !v.Has(schema.ChildKey(l.ParentRow, l.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its parent", l.ID)
+	case (l.State == schema.Sealed || parent.IsLink) && parent.State != schema.Sealed:
+		return fmt.Sprintf("%v is under an open layer or a pending link", l.ID)
+	case l.Depth != parent.Depth+1:
+		return fmt.Sprintf("%v has the wrong depth", l.ID)
+	}
+	// Timing can break a chain that is read outside the order, so these reads
+	// get a view of their own.
+	again, check := schema.Layer{ID: l.ID, Depth: l.Depth}, schema.NewView(v.Shard, errorForwarder{v.Reader, v})
+	if check.CopyAncestors(&again, parent); l.State.Usable() && (again.Ancestors != l.Ancestors || again.Skip != l.Skip) {
+		return fmt.Sprintf("%v has wrong copies of its ancestors", l.ID)
+	}
+	return ""
+}
+
+// errorForwarder tells a view of the reads that fail, which are no finding.
+type errorForwarder struct {
+	engine.Reader
+	to *schema.View
+}
+
+func (r errorForwarder) Get(key []byte) ([]byte, bool, error) {
+	value, found, err := r.Reader.Get(key)
+	r.to.Fail(err)
+	return value, found, err
+}
+
+func checkSnapshot(v *schema.View, s schema.Snapshot) string {
+	if s.Deleted {
+		return ""
+	}
+	switch head, err := v.Layer(s.Head); {
+	case err != nil || head.State != schema.Sealed:
+		return fmt.Sprintf("the head of %v is not sealed", s.ID)
+	case !v.Has(schema.HeadKey(s.Head.Serial, s.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its head", s.ID)
+	case !v.Has(schema.NamespaceKey(s.Namespace, s.ID.Serial)):
+		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
+	case s.Expires != 0 && !v.Has(schema.ExpiryKey(s.Expires, s.ID.Serial)):
+		return fmt.Sprintf("%v is not listed under its expiry", s.ID)
+	}
+	for _, l := range s.Labels {
+		if !v.Has(schema.LabelKey(s.Namespace, l).Serial(s.ID.Serial)) {
+			return fmt.Sprintf("%v is not listed under its label %q", s.ID, l.Name)
+		}
+	}
+	return checkKey(v, s.ID, s.Head, s.Key)
+}
+
+func checkHold(v *schema.View, h schema.Hold) string {
+	switch layer, err := v.Layer(h.Layer); {
+	case err != nil || !layer.State.Usable():
+		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Layer)
+	case !v.Has(schema.HeldKey(h.Layer.Serial, h.ID.Serial)):
+		return fmt.Sprintf("%v does not keep its layer", h.ID)
+	case !v.Has(schema.TokenKey(h.Token)):
+		return fmt.Sprintf("the token of %v is forgotten", h.ID)
+	case h.ID.Holder != schema.LinkHolder:
+		return checkKey(v, h.ID, h.Layer, h.Key)
+	}
+	return ""
+}
+
+// checkReference finds references that would keep a layer for ever.
+func checkReference(v *schema.View, k schema.Key) string {
+	layer, by := k.SerialAt(1), k.LastSerial()
+	if string(k) == string(schema.HeadKey(layer, by)) {
+		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: by}); err == nil && s.Head.Serial == layer {
+			return ""
+		}
+	} else if child, found := v.LayerOrLink(by); found && child.ParentRow == layer && child.State.Usable() {
+		return ""
+	}
+	return fmt.Sprintf("%v is kept by a snapshot or child that is gone", v.LayerID(layer))
+}
+
+// checkKey says whether a reference lacks the key that its layer needs, or returns "".
+func checkKey(v *schema.View, reference fmt.Stringer, layer ids.Layer, wrapped string) string {
+	l, _ := v.LayerOrLink(layer.Serial)
+	if l.Spec.KeyCheck() != "" && wrapped == "" {
+		return fmt.Sprintf("%v has no key for %v, which is encrypted", reference, layer)
+	}
+	return ""
+}
+
+func checkName(v *schema.View, k schema.Key, data []byte) string {
+	n := schema.Name{Name: k.TextAt(1)}
+	if !schema.Decode(data, &n) || !v.Has(schema.NamedKey(n.Snapshot).Text(n.Name)) {
+		return fmt.Sprintf("the name %q does not keep its snapshot", n.Name)
+	}
+	return ""
+}

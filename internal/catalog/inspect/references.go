@@ -1,0 +1,137 @@
+package inspect
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// These reads explain the catalog to people. They take no turn in the order,
+// so they may span many commits, and nothing is decided by them.
+
+// References are the references to one layer.
+type References struct {
+	Snapshots []schema.Snapshot
+	Children  []ids.Layer
+	Holds     []uint64    // serials, for FindHolds
+	Links     []ids.Shard // that have children of it
+	More      bool
+}
+
+// ReadReferences reads up to limit references of each kind. For a layer of another
+// shard, they are those of this shard's link to it.
+func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
+	serials := func(prefix schema.Key) (found []uint64) {
+		v.Scan(prefix, prefix.End(), limit+1, func(k schema.Key, _ []byte) { found = append(found, k.LastSerial()) })
+		k.More = k.More || len(found) > limit
+		return found[:min(len(found), limit)]
+	}
+	addChildren := func(prefix schema.Key) {
+		for _, serial := range serials(prefix) {
+			k.Children = append(k.Children, v.LayerID(serial))
+		}
+	}
+	if id.Shard != v.Shard {
+		for _, dying := range serials(schema.DyingToKey(id)) {
+			addChildren(schema.Table(schema.TableDyingChild).Serial(dying))
+		}
+		link, found := v.LinkTo(id)
+		if !found {
+			return k
+		}
+		id = link.ID
+	}
+	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByHead)) {
+		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial}); err == nil {
+			k.Snapshots = append(k.Snapshots, s)
+		}
+	}
+	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))
+	addChildren(schema.Table(schema.TableDyingChild).Serial(id.Serial))
+	for _, serial := range serials(schema.Table(schema.TableHeld).Serial(id.Serial)) {
+		if h := (schema.Hold{ID: ids.Hold{Holder: schema.LinkHolder, Serial: serial}}); v.Get(schema.HoldKey(h.ID), &h) {
+			k.Links = append(k.Links, h.Token.Shard())
+		} else {
+			k.Holds = append(k.Holds, serial)
+		}
+	}
+	return k
+}
+
+// FindHolds goes through all the shard's holds, because they are stored by
+// holder. An index would cost every grant, and there is only one for each VM.
+func FindHolds(v *schema.View, serials []uint64) (found []schema.Hold) {
+	serials = slices.Sorted(slices.Values(serials))
+	v.Scan(schema.Table(schema.TableHold), schema.Table(schema.TableHold).End(), math.MaxInt, func(k schema.Key, data []byte) {
+		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
+		if _, wanted := slices.BinarySearch(serials, h.ID.Serial); wanted && v.DecodeRow(k, data, &h) {
+			found = append(found, h)
+		}
+	})
+	return found
+}
+
+// Suspects lists the holders that have fallen silent, the earliest first.
+func Suspects(v *schema.View) (numbers []uint32) {
+	all := slices.DeleteFunc(v.AllWatched(), func(w schema.Watched) bool { return w.SuspectSince == 0 })
+	slices.SortStableFunc(all, func(a, b schema.Watched) int { return cmp.Compare(a.SuspectSince, b.SuspectSince) })
+	for _, w := range all {
+		numbers = append(numbers, w.Number)
+	}
+	return numbers
+}
+
+// HoldersByNumber leaves out numbers that were never issued. It runs on shard 0.
+func HoldersByNumber(v *schema.View, numbers []uint32) (found []schema.Holder) {
+	secret := []byte(v.State().Secret)
+	for _, number := range numbers {
+		if h := (schema.Holder{}); v.Get(schema.Table(schema.TableHolder).Holder(number), &h) {
+			h.ID = ids.SignHolder(secret, h.ID.Home, number)
+			h.Watch, h.Watched = v.Watched(number)
+			found = append(found, h)
+		}
+	}
+	return found
+}
+
+// A Weight is what some holders keep on one shard.
+type Weight struct {
+	Holds, Bytes []int64 // for each holder
+	Total        int64   // what would be garbage without all of them
+	Cut          bool    // they have more holds than were weighed
+}
+
+// Weigh traces the garbage that fencing these holders would make, from up to
+// limit of their holds. It does not go above a link.
+func Weigh(v *schema.View, holders []uint32, limit int) Weight {
+	w := Weight{Holds: make([]int64, len(holders)), Bytes: make([]int64, len(holders))}
+	holds, ended := make([][]schema.Hold, len(holders)), Garbage{}
+	for i, holder := range holders {
+		holds[i] = v.Holds(holder, 0, limit)
+		limit -= len(holds[i])
+		for _, h := range holds[i] {
+			ended[h.ID.Serial] = true
+		}
+	}
+	w.Cut = limit == 0
+	freed := map[uint64]schema.Layer{}
+	for _, h := range slices.Concat(holds...) {
+		for _, l := range Trace(v, h.Layer.Serial, ended) {
+			freed[l.ID.Serial], w.Total = l, w.Total+l.Spec.Size
+		}
+	}
+	for i := range holders {
+		w.Holds[i] = int64(len(holds[i]))
+		counted := map[uint64]bool{}
+		for _, h := range holds[i] {
+			for l := freed[h.Layer.Serial]; l.ID.Serial != 0 && !counted[l.ID.Serial]; l = freed[l.ParentRow] {
+				counted[l.ID.Serial] = true
+				w.Bytes[i] += l.Spec.Size
+			}
+		}
+	}
+	return w
+}

@@ -1,0 +1,77 @@
+package names
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Query asks for the snapshots of a namespace that have all of some labels.
+type Query struct {
+	Namespace string
+	Labels    []schema.Label
+	After     uint64
+	Limit     int
+}
+
+// FindSnapshots lists them in the order of publication. If there may be more, it
+// returns the After of the next page, even if this one is short.
+func FindSnapshots(v *schema.View, q Query) (found []schema.Snapshot, next uint64) {
+	var serials []uint64
+	if len(q.Labels) > 0 {
+		serials, next = intersect(v, q)
+	} else {
+		v.Scan(schema.NamespaceKey(q.Namespace, q.After+1), schema.Table(schema.TableNamespace).Text(q.Namespace).End(), q.Limit+1, func(k schema.Key, _ []byte) {
+			serials = append(serials, k.LastSerial())
+		})
+	}
+	if len(serials) > q.Limit {
+		serials, next = serials[:q.Limit], serials[q.Limit-1]
+	}
+	labelBytes := 0
+	for i, serial := range serials {
+		if labelBytes >= schema.MaxPageBytes {
+			return found, serials[i-1]
+		}
+		// The index has only hashes, and outside the order it may be out of date.
+		s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
+		for _, l := range s.Labels {
+			labelBytes += len(l.Name) + len(l.Value)
+		}
+		lacks := func(l schema.Label) bool { return !slices.Contains(s.Labels, l) }
+		if err == nil && s.Namespace == q.Namespace && !slices.ContainsFunc(q.Labels, lacks) {
+			found = append(found, s)
+		}
+	}
+	return found, next
+}
+
+// intersect seeks in each label's index in turn, to where the last one got. So
+// the rarest label sets the cost, whichever that is. It finds one more serial
+// than the limit, or says where its seeks ran out.
+func intersect(v *schema.View, q Query) (serials []uint64, stoppedAt uint64) {
+	const spareSeeks = 2048
+	indexes := make([]schema.Key, len(q.Labels))
+	for i, l := range q.Labels {
+		indexes[i] = slices.Clip(schema.LabelKey(q.Namespace, l))
+	}
+	candidate, agreed := q.After+1, 0
+	for i := range q.Limit*len(indexes) + spareSeeks {
+		index, at := indexes[i%len(indexes)], uint64(0)
+		v.Scan(index.Serial(candidate), index.End(), 1, func(k schema.Key, _ []byte) { at = k.LastSerial() })
+		if at == 0 {
+			return serials, 0
+		}
+		if at > candidate {
+			candidate, agreed = at, 0
+		}
+		if agreed++; agreed == len(indexes) {
+			if serials = append(serials, candidate); len(serials) > q.Limit {
+				return serials, 0
+			}
+			candidate, agreed = candidate+1, 0
+		}
+	}
+	return serials, candidate - 1
+}

@@ -1,0 +1,165 @@
+package names
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A name always points to a snapshot that is not deleted (I11). Names live on
+// shard 0 and snapshots anywhere, so naming and deleting each take three steps:
+//
+//	naming                            deleting a snapshot that has a ticket
+//	0: issue a ticket                 S: read its ticket
+//	S: stamp the snapshot with it     0: refuse if named, or void that ticket
+//	0: set the name, unless voided    S: delete it, unless stamped since
+//
+// Whichever way they interleave, one sees the other. A snapshot that was never
+// named has no ticket, and is deleted in one step without shard 0.
+
+// A Request asks to point a name at To, or to remove it if To is zero.
+type Request struct {
+	catalog.Request
+	Name string
+	To   ids.Snapshot
+	From *ids.Snapshot // if set, what it must point to now; zero means nothing
+}
+
+// NeedPrepare leaves a Naming undecided until its snapshot's shard has been asked.
+type NeedPrepare struct{ Intent uint64 }
+
+func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agree to the name" }
+
+// Prepared is that shard's answer: the ticket, and Stamp's refusal or 0.
+type Prepared struct {
+	Intent  uint64
+	Refusal schema.Refusal
+}
+
+// Set returns what the name pointed to before, or zero. It runs on shard 0.
+func Set(tx *catalog.Tx, req Request, stamped Prepared) (ids.Snapshot, error) {
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		old, _ := Get(&tx.View, req.Name)
+		if req.From != nil && *req.From != old.Snapshot {
+			return schema.TokenRecord{}, schema.NameMoved
+		}
+		if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
+			if err := policy.WithinQuota(&tx.Tx, policy.OneName, tenants.OwnerOfName(req.Name)); err != nil {
+				return schema.TokenRecord{}, err
+			}
+		}
+		if req.To.Serial != 0 && !named(&tx.View, req.To) {
+			if err := commitIntent(tx, req, stamped); err != nil {
+				return schema.TokenRecord{}, err
+			}
+		}
+		if old.Snapshot.Serial != 0 {
+			Remove(tx, old)
+		}
+		if req.To.Serial != 0 {
+			tx.PutRow(schema.NameKey(req.Name), &schema.Name{Snapshot: req.To})
+			tx.PutKey(schema.NamedKey(req.To).Text(req.Name))
+			tx.Tenants().Charge(tenants.OwnerOfName(req.Name), policy.OneName)
+		}
+		return schema.TokenRecord{Outcome: schema.OutcomeRenamed, Shard: old.Snapshot.Shard, Serial: old.Snapshot.Serial}, nil
+	})
+	return ids.Snapshot{Shard: rec.Shard, Serial: rec.Serial}, err
+}
+
+func Remove(tx *catalog.Tx, n schema.Name) {
+	tx.DeleteRow(schema.NameKey(n.Name))
+	tx.DeleteRow(schema.NamedKey(n.Snapshot).Text(n.Name))
+	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())
+}
+
+// commitIntent uses up the snapshot's ticket, if that is the one it was stamped with.
+func commitIntent(tx *catalog.Tx, req Request, stamped Prepared) error {
+	k := schema.IntentKey(req.To)
+	if stamped.Refusal != 0 {
+		tx.DeleteRow(k)
+		return stamped.Refusal
+	}
+	var t schema.Intent
+	if !tx.Get(k, &t) {
+		t = schema.Intent{Serial: tx.NewSerial(), Born: req.Token.UnixMilli()}
+		tx.PutRow(k, &t)
+	}
+	if stamped.Intent != t.Serial {
+		return NeedPrepare{t.Serial}
+	}
+	tx.DeleteRow(k)
+	return nil
+}
+
+// Prepare notes on a snapshot that it may get a name under this ticket.
+func Prepare(tx *catalog.Tx, id ids.Snapshot, ticket uint64) error {
+	s, err := tx.Snapshot(id)
+	if err == nil && ticket > s.Intent {
+		s.Intent = ticket
+		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+	}
+	return err
+}
+
+// Clear makes sure that a snapshot has no name, and can get none under the
+// tickets up to this one. It runs on shard 0.
+func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
+	if named(&tx.View, id) {
+		return schema.SnapshotNamed
+	}
+	var t schema.Intent
+	if tx.Get(schema.IntentKey(id), &t) && t.Serial <= upTo {
+		tx.DeleteRow(schema.IntentKey(id))
+	}
+	return nil
+}
+
+// ExpireIntents voids those of up to limit tickets whose requests have expired.
+// Voiding is always safe, because a Naming then starts again.
+func ExpireIntents(tx *catalog.Tx, limit int) {
+	var old []schema.Key
+	tx.Scan(schema.Table(schema.TableIntent), schema.Table(schema.TableIntent).End(), limit, func(k schema.Key, data []byte) {
+		if t := (schema.Intent{}); tx.DecodeRow(k, data, &t) && t.Born < tx.State.Horizon {
+			old = append(old, slices.Clone(k))
+		}
+	})
+	for _, k := range old {
+		tx.DeleteRow(k)
+	}
+}
+
+// HasIntents reports whether ExpireTickets could have work.
+func HasIntents(v *schema.View) bool { return v.Count(schema.Table(schema.TableIntent), 1) > 0 }
+
+func named(v *schema.View, id ids.Snapshot) bool { return v.Count(schema.NamedKey(id), 1) > 0 }
+
+// Get reads a name.
+func Get(v *schema.View, name string) (schema.Name, error) {
+	n := schema.Name{Name: name}
+	if !v.Get(schema.NameKey(name), &n) {
+		return schema.Name{}, schema.UnknownName
+	}
+	return n, nil
+}
+
+// List lists, in order, the names with a prefix that come after another. If
+// of is not zero, they are only those of that snapshot.
+func List(v *schema.View, of ids.Snapshot, prefix, after string, limit int) (found []schema.Name) {
+	table := schema.Table(schema.TableName)
+	if of.Serial != 0 {
+		table = schema.NamedKey(of)
+	}
+	under := func(text string) schema.Key { return append(slices.Clone(table), text...) }
+	v.Scan(under(max(prefix, after+"\x01")), under(prefix).End(), limit, func(k schema.Key, data []byte) {
+		n := schema.Name{Name: k.TextAt(len(table)), Snapshot: of}
+		if of.Serial == 0 {
+			v.DecodeRow(k, data, &n)
+		}
+		found = append(found, n)
+	})
+	return found
+}

@@ -1,0 +1,128 @@
+package policy
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Users delete snapshots by their age, so a wrong age loses data. A snapshot's
+// time of creation is the shard's idea of the present, which no single clock
+// decides, raised to come strictly after the snapshots that it follows. A copy
+// keeps the time of its original. See journal/snapshot-ages.md.
+
+// clockTolerance is how far apart, in milliseconds, two clocks may be and still agree.
+const clockTolerance = 1000
+
+// CompareClocks remembers the time if a caller's clock confirms the node's.
+func CompareClocks(tx *schema.Tx, token ids.Token) {
+	apart := tx.Env.Now - token.UnixMilli()
+	if -clockTolerance <= apart && apart <= clockTolerance {
+		tx.State.Cache.ConfirmedStart = tx.Env.Now - tx.Env.Uptime
+	}
+}
+
+// present returns the median of three clocks: the node's, the caller's, and the
+// last confirmed time, carried forward by the monotonic clock. So it is right
+// if any two of them are.
+func present(tx *schema.Tx, token ids.Token) int64 {
+	node := tx.Env.Now
+	caller := token.UnixMilli()
+	carried := tx.State.Cache.ConfirmedStart + tx.Env.Uptime
+	if tx.State.Cache.ConfirmedStart == 0 {
+		// No caller has agreed with this leader yet, so the horizon has to serve.
+		// It lags by the time that the shard spent without a leader. A node that
+		// is behind even the horizon leaves the caller as the best witness.
+		carried = tx.State.HorizonPace.FirstHorizon + tx.Env.Window + tx.Env.Uptime
+		if node < carried-clockTolerance {
+			return caller
+		}
+	}
+	return max(min(node, caller), min(max(node, caller), carried))
+}
+
+// LastPublished returns the creation time of the latest snapshot of a layer or,
+// if it has had none, of its nearest ancestor that has. Deleted snapshots count.
+// It returns 0 if there is no such snapshot.
+func LastPublished(v *schema.View, id ids.Layer) int64 {
+	serial := id.Serial
+	for depth := 0; serial != 0 && depth <= schema.MaxDepth; depth++ {
+		l, found := v.LayerOrLink(serial)
+		if !found || l.Published != 0 {
+			return l.Published
+		}
+		serial = l.ParentRow
+	}
+	return 0
+}
+
+// NotePublished makes later snapshots of a layer, or of what is stacked on a
+// layer or a link, come after a time.
+func NotePublished(tx *schema.Tx, l *schema.Layer, created int64) {
+	if created > l.Published {
+		l.Published = created
+		tx.PutLayer(*l)
+	}
+}
+
+// agesDescendants reports whether later snapshots on a head must come after this one. Anybody who may read
+// a template can publish its head again, at a time that they have pushed into the future. If that counted,
+// other tenants' forks would look newer than their later snapshots, which retention would then delete.
+func (req Publication) agesDescendants(head schema.Layer) bool {
+	return !req.Confined || tenants.Namespace(head.Payer.Namespace) == tenants.Namespace(req.Namespace)
+}
+
+// An Original is what a snapshot's own shard said about it to a publish that
+// claims to be a copy of it.
+type Original struct {
+	Created int64          // 0 if that shard has not answered
+	Refusal schema.Refusal // if the snapshot is gone
+
+	Expires, LatestCreated int64 // as in Snapshot
+}
+
+// creationTime decides the time of a new snapshot.
+func creationTime(tx *schema.Tx, req Publication, head schema.Layer) (int64, error) {
+	switch original := req.CopyOf; {
+	case original == nil:
+		// An earlier snapshot of the same head has the same content, so it may tie.
+		after := max(LastPublished(&tx.View, tx.LayerID(head.ParentRow)), req.After)
+		return max(present(tx, req.Token), head.Published, after+1), nil
+	case original.Refusal != 0:
+		return 0, original.Refusal
+	case original.Created == 0:
+		return 0, schema.ErrOriginalUnknown
+	default:
+		return original.Created, nil
+	}
+}
+
+// latestPresent returns a time that is not before the present, even if one clock is wrong.
+func latestPresent(tx *schema.Tx, token ids.Token) int64 {
+	if tx.State.Cache.ConfirmedStart == 0 {
+		// Only two clocks are known, they disagree, and the median may have chosen the slow one.
+		return max(tx.Env.Now, token.UnixMilli())
+	}
+	return present(tx, token)
+}
+
+// ExpiryAfter returns the time at which a lifetime that begins now is certainly over, or 0 for none.
+func ExpiryAfter(tx *schema.Tx, token ids.Token, ttl int64) int64 {
+	if ttl == 0 {
+		return 0
+	}
+	return max(latestPresent(tx, token), token.UnixMilli()) + ttl
+}
+
+// setLifetime gives a new snapshot the times that retention goes by.
+func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
+	if req.CopyOf != nil {
+		s.Expires = req.CopyOf.Expires
+		s.LatestCreated = req.CopyOf.LatestCreated
+		return
+	}
+	s.Expires = ExpiryAfter(tx, req.Token, req.TTL)
+	if latest := latestPresent(tx, req.Token); latest > s.Created+clockTolerance {
+		s.LatestCreated = latest
+	}
+}

@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file keeps I16: each snapshot of an encrypted layer, and each holder's hold on
+// one, carries that layer's key. Keys are wrapped and unwrapped outside the order, so
+// the catalog never sees a bare one. Layers and links carry none, because an encrypted
+// layer has its ancestors' keys in its own bytes.
+
+// An OfferedKey is the encryption key that came with a request. The zero value is none.
+type OfferedKey struct {
+	Check   ids.KeyCheck
+	Wrapped string
+}
+
+// CheckNewKeys refuses new layers unless the last one's key is offered, and opens them all.
+func CheckNewKeys(v *schema.View, specs []schema.Spec, offered OfferedKey, parent schema.Layer) error {
+	encryptedBelow := v.SpecAt(parent).KeyCheck() != ""
+	for _, spec := range specs {
+		encrypted := spec.KeyCheck() != ""
+		if encryptedBelow && !encrypted {
+			return schema.ClearOnEncrypted
+		}
+		encryptedBelow = encrypted
+	}
+	if len(specs) > 0 && specs[len(specs)-1].KeyCheck() != offered.Check {
+		return schema.WrongKey
+	}
+	return nil
+}
+
+// KeyFor returns the wrapped key for a new reference on a layer, or "" if the layer is
+// in the clear. If none is offered, it takes that of another reference on the same layer.
+func KeyFor(v *schema.View, l schema.Layer, offered OfferedKey) (string, error) {
+	check := l.Spec.KeyCheck()
+	switch {
+	case offered.Check == check:
+		return offered.Wrapped, nil
+	case offered.Check != "":
+		return "", schema.WrongKey
+	}
+	wrapped := keyOnReference(v, l.ID)
+	if wrapped == "" {
+		return "", schema.WrongKey
+	}
+	return wrapped, nil
+}
+
+// keyOnReference returns the wrapped key of a snapshot of a layer or of a hold on it, or "".
+func keyOnReference(v *schema.View, layer ids.Layer) string {
+	heads := schema.Table(schema.TableReference).Serial(layer.Serial).Tag(schema.ByHead)
+	for _, k := range v.Keys(heads, heads.End(), 1) {
+		snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}) // one that is gone has no key
+		return snapshot.Key
+	}
+	// The scan passes only links' holds, of which each other shard has about one.
+	var hold schema.Hold
+	held := schema.Table(schema.TableHeld).Serial(layer.Serial)
+	v.Fail(v.Reader.Scan(held, held.End(), func(k, data []byte) bool {
+		var holder schema.Pointer
+		if len(data) > 0 && v.DecodeRow(k, data, &holder) {
+			hold.ID = ids.Hold{Shard: v.Shard, Holder: uint32(holder.To), Serial: schema.Key(k).LastSerial()}
+		}
+		return len(data) == 0
+	}))
+	if hold.ID.Serial != 0 {
+		v.Get(schema.HoldKey(hold.ID), &hold)
+	}
+	return hold.Key
+}

@@ -1,0 +1,100 @@
+package policy
+
+import (
+	"hash/crc32"
+	"math"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// popular is how many children make a parent share the next ones out.
+	popular = 8
+
+	// Shards whose backlogs are below idle have time for a second commit, so
+	// they share evenly. Otherwise it takes a reason (journal/forwarding.md): so
+	// many times the other shard's backlog, or so many times its layers.
+	idle           = 4
+	busier, bigger = 1.3, 2
+
+	// A shard that has said nothing for this many milliseconds may be down.
+	loadLife = 3000
+)
+
+// ChooseShard chooses the shard for a new root, or for a new child. The choice is
+// recorded under the token, so it need not be repeatable.
+func ChooseShard(tx *schema.Tx, token ids.Token, parent schema.Layer) ids.Shard {
+	if tx.State.Shards < 2 {
+		return tx.Shard
+	}
+	to := ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
+	if to == tx.Shard || !worthForwarding(tx, to) {
+		return tx.Shard
+	}
+	if parent.ID.Serial != 0 && (parent.State != schema.Sealed || !isPopular(tx, parent.ID.Serial)) {
+		return tx.Shard
+	}
+	return to
+}
+
+// worthForwarding needs recent word that the other shard is well. A forward is
+// recorded under its token, so a request that is sent to a dead shard waits for it.
+func worthForwarding(tx *schema.Tx, to ids.Shard) bool {
+	there, known := tx.State.Cache.Loads[to]
+	if !known || !fresh(tx, there) {
+		return false
+	}
+	here := OwnLoad(tx)
+	return max(here.Backlog, there.Backlog) < idle || here.Backlog > busier*there.Backlog || here.Layers > bigger*there.Layers
+}
+
+func isPopular(tx *schema.Tx, parent uint64) bool {
+	known := schema.Slot(tx.State.Cache.Popular[:], parent)
+	if *known != parent && HasManyChildren(&tx.View, tx.LayerID(parent)) {
+		*known = parent
+	}
+	return *known == parent
+}
+
+// HasManyChildren reports whether a layer is popular enough to share its next children out.
+func HasManyChildren(v *schema.View, parent ids.Layer) bool {
+	return v.Count(schema.Table(schema.TableReference).Serial(parent.Serial).Tag(schema.ByChild), popular) == popular
+}
+
+// Unwell returns the load that a shard reports so that nothing is forwarded to it.
+func Unwell(shard ids.Shard) schema.ShardLoad {
+	return schema.ShardLoad{Shard: shard, Layers: math.MaxInt64 / bigger, Backlog: math.MaxFloat32}
+}
+
+func fresh(tx *schema.Tx, l schema.HeardLoad) bool { return tx.Env.Uptime-l.At < loadLife }
+
+// OwnLoad returns this shard's load.
+func OwnLoad(tx *schema.Tx) schema.ShardLoad {
+	if tx.State.Recovery.Recovering() {
+		return Unwell(tx.Shard)
+	}
+	return schema.ShardLoad{Shard: tx.Shard, Layers: tx.State.Counts.Layers, Backlog: tx.Env.Backlog}
+}
+
+// HearLoad notes a shard's load, for this epoch.
+func HearLoad(tx *schema.Tx, l schema.ShardLoad) {
+	tx.State.Cache.Loads[l.Shard] = schema.HeardLoad{ShardLoad: l, At: tx.Env.Uptime - l.Age}
+}
+
+// AwaitsLoads reports whether the epoch is young, and some shard has yet to be heard of.
+func AwaitsLoads(tx *schema.Tx) bool {
+	return tx.Env.Uptime < loadLife && len(Loads(tx)) < tx.State.Shards
+}
+
+// Loads returns the loads that were heard lately.
+func Loads(tx *schema.Tx) []schema.ShardLoad {
+	var loads []schema.ShardLoad
+	for shard := range tx.State.Shards {
+		if l, known := tx.State.Cache.Loads[ids.Shard(shard)]; known && fresh(tx, l) {
+			l.Age = tx.Env.Uptime - l.At
+			loads = append(loads, l.ShardLoad)
+		}
+	}
+	return loads
+}

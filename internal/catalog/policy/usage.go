@@ -1,0 +1,94 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+)
+
+// This file tells package tenants what the rules have added and removed. A quota can
+// only refuse a new layer, snapshot, name or holder, so no invariant rests on any of it.
+
+// WithinQuota returns a refusal, or a *tenants.NeedRoom that leaves the request undecided, or nil.
+func WithinQuota(tx *schema.Tx, asked tenants.Amounts, accounts ...tenants.Account) error {
+	err := tx.Tenants().Admit(asked, accounts...)
+	if exceeded, ok := errors.AsType[*tenants.Exceeded](err); ok {
+		return fmt.Errorf("%v; %w", exceeded, schema.QuotaExceeded)
+	}
+	return err
+}
+
+// AdmitUploads checks the payer's quotas for new layers, which count as uploads until they are sealed.
+func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer) error {
+	var sum tenants.Amounts
+	for _, spec := range specs {
+		sum = sum.Plus(tenants.Upload(spec.Size))
+	}
+	return WithinQuota(tx, sum, payer.Accounts()...)
+}
+
+// UncountHolder ends a host's charge for a holder that has been fenced, after a delay.
+func UncountHolder(tx *schema.Tx, h schema.Holder) {
+	if h.Host != "" { // A holder that was recalled after a recovery was never counted.
+		tx.Tenants().Linger(tenants.Host(h.Host), OneHolder)
+	}
+}
+
+// LayerCharge returns what a layer that is not deleted counts as, in each of its payer's accounts.
+func LayerCharge(l *schema.Layer) tenants.Amounts {
+	if l.NeverSealed {
+		return tenants.Upload(l.Spec.Size)
+	}
+	return tenants.Amounts{tenants.Bytes: l.Spec.Size}
+}
+
+// StoredBytes is 0 for a layer that was never sealed, whose bytes may never have been uploaded.
+func StoredBytes(l *schema.Layer) int64 {
+	if l.NeverSealed {
+		return 0
+	}
+	return l.Spec.Size
+}
+
+// CountLayer charges for a new layer.
+func CountLayer(tx *schema.Tx, l *schema.Layer) {
+	tx.State.Counts.Layers++
+	tx.State.Counts.Bytes += StoredBytes(l)
+	for _, a := range l.Payer.Accounts() {
+		tx.Tenants().Charge(a, LayerCharge(l))
+	}
+}
+
+// CountSealing turns an open upload into stored bytes. The caller then stores the layer.
+func CountSealing(tx *schema.Tx, l *schema.Layer) {
+	upload := LayerCharge(l)
+	if l.Payer.Host != "" {
+		tx.Tenants().Charge(tenants.Host(l.Payer.Host), upload.Negated())
+	}
+	l.NeverSealed = false
+	l.Payer.Host = ""
+	tx.State.Counts.Bytes += l.Spec.Size
+	tx.Tenants().Charge(tenants.Namespace(l.Payer.Namespace), LayerCharge(l).Minus(upload))
+}
+
+// UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
+// counting for a while, because its URL still works.
+func UncountLayer(tx *schema.Tx, l *schema.Layer) {
+	tx.State.Counts.Layers--
+	tx.State.Counts.Bytes -= StoredBytes(l)
+	for _, a := range l.Payer.Accounts() {
+		if l.NeverSealed {
+			tx.Tenants().Linger(a, LayerCharge(l))
+		} else {
+			tx.Tenants().Charge(a, LayerCharge(l).Negated())
+		}
+	}
+}
+
+var (
+	OneSnapshot = tenants.Amounts{tenants.Snapshots: 1}
+	OneName     = tenants.Amounts{tenants.Names: 1}
+	OneHolder   = tenants.Amounts{tenants.Holders: 1}
+)

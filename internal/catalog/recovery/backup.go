@@ -1,0 +1,61 @@
+package recovery
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
+)
+
+// Export visits the shard's rows as they were at one moment, until visit fails.
+// It leaves out the state, and returns that as stored and as read.
+func Export(c catalog.Committed, visit func(key, value []byte) error) (stored []byte, s schema.State) {
+	c.Scan(schema.Key(" "), schema.Key("\x7f"), math.MaxInt, func(k schema.Key, data []byte) {
+		if k[0] != schema.TableState {
+			c.Fail(visit(k, data))
+		} else if c.DecodeRow(k, data, &s) {
+			stored = append(stored, data...)
+		}
+	})
+	return stored, s
+}
+
+// Import adds an exported row to a batch for a shard that has no state yet.
+func Import(batch *engine.Batch, k, value []byte) {
+	switch {
+	case k[0] == schema.TableWatched:
+		// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
+		return
+	case k[0] == schema.TableEra:
+		// The new cluster counts its forced starts from the beginning.
+		return
+	}
+	batch.Add(engine.Put, k, value)
+}
+
+// ImportState ends an import. The shard starts paused and unsettled, and may take
+// over the ownership records that the operator saw. A shard that is younger than the
+// backup has no stored state, and starts empty.
+func ImportState(batch *engine.Batch, stored []byte, generation int, records []string) error {
+	s := schema.State{Version: schema.FormatVersion}
+	if stored != nil {
+		if err := s.Decode(stored); err != nil {
+			return fmt.Errorf("this binary cannot read the backup: %w", err)
+		}
+		// A new secret makes every host notice the restore, and register again.
+		s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
+	}
+	if stored != nil || len(records) > 0 {
+		s.Recovery = schema.Recovery{Restored: true, Phase: schema.PhaseScanning, Before: s.NextSerial()}
+		s.Paused = restoredPause
+		s.Mark.After = 0
+		s.Reconcile.After = 0
+		accept(&s, records)
+	}
+	s.Ownership.ColdStart = 0 // the new cluster may give its first the same name as the old one's last
+	s.Save(batch)
+	return nil
+}

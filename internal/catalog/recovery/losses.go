@@ -1,0 +1,202 @@
+package recovery
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Absence proves nothing (I13). When the catalog and the bucket disagree, the shard
+// only notes it, and nothing is dropped or deleted until an operator accepts the loss.
+//
+// An object that has no row is *unaccounted for*, unless this history issued its ID.
+// A sealed layer whose object cannot be found is *missing*, and so is a link's parent
+// that its own shard cannot serve.
+
+// NoteObject takes an object that the store has, and that had no row or only a
+// tombstone. If this history issued its ID, its layer was deleted and an upload has
+// landed late, so it is condemned as a stray. Any other object is unaccounted for.
+func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
+	l, found := tx.LayerOrLink(id.Serial)
+	switch {
+	case found && l.State != schema.Deleted:
+		return false
+	case found || tx.WasIssued(id.Serial):
+		if tx.State.WhyPaused() == "" {
+			adoptOrphan(tx, l)
+		}
+		return false
+	case !Unaccounted(&tx.View, id):
+		tx.PutRow(schema.UnaccountedKey(id.Serial), &schema.Finding{FoundAt: tx.NewSerial(), Size: size})
+		tx.State.Losses.Unaccounted++
+		tx.State.Losses.UnaccountedBytes += size
+	}
+	return true
+}
+
+// adoptOrphan condemns an object as a stray, which counts against no parent.
+func adoptOrphan(tx *catalog.Tx, l schema.Layer) {
+	l.Orphan = true
+	tx.CondemnRow(l, tx.Env.Now)
+}
+
+// Unaccounted reports whether an object is already known to be unaccounted for.
+func Unaccounted(v *schema.View, id ids.Layer) bool { return v.Has(schema.UnaccountedKey(id.Serial)) }
+
+// ReportMissing takes the store's word that a layer's object is not there. It
+// reports whether the layer is still sealed, so that the object should be.
+func ReportMissing(tx *catalog.Tx, id ids.Layer) bool { return report(tx, id, schema.Finding{}) }
+
+// ReportLost is ReportMissing for an object whose bytes are wrong or cannot be read.
+func ReportLost(tx *catalog.Tx, id ids.Layer) bool {
+	return report(tx, id, schema.Finding{Damaged: true})
+}
+
+func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
+	l, err := tx.SealedLayer(id)
+	if err != nil {
+		return false
+	}
+	f.Size = l.Spec.Size
+	f.Alarm = tx.State.Recovery.Scanned()
+	markMissing(tx, id, f)
+	return true
+}
+
+func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
+	var known schema.Finding
+	if tx.Get(schema.MissingKey(id), &known) {
+		// What recovery has found stays as it is. If the object comes back with
+		// wrong bytes, the scrub raises an alarm then.
+		if !known.Alarm || f.Alarm && (known.Damaged || !f.Damaged) {
+			return
+		}
+		tx.UnmarkMissing(id)
+	}
+	f.FoundAt = tx.NewSerial()
+	tx.PutRow(schema.MissingKey(id), &f)
+	*tx.State.Losses.CountOf(f)++
+	if f.Alarm {
+		tx.State.Losses.LastAlarm = id
+	} else {
+		noteChange(tx) // links to its descendants must hear of it
+	}
+}
+
+// ReportSeen takes the news that a missing layer's object has been seen.
+func ReportSeen(tx *catalog.Tx, id ids.Layer) {
+	if !Damaged(&tx.View, id) {
+		tx.UnmarkMissing(id)
+	}
+}
+
+// ReportIntact takes the news that a layer's bytes have been read, and are right.
+func ReportIntact(tx *catalog.Tx, id ids.Layer) { tx.UnmarkMissing(id) }
+
+// Damaged reports whether a layer is missing because its bytes could not be read.
+func Damaged(v *schema.View, id ids.Layer) bool {
+	var f schema.Finding
+	return v.Get(schema.MissingKey(id), &f) && f.Damaged
+}
+
+// MissingLayers lists the missing layers that come after one, other shards' too.
+func MissingLayers(v *schema.View, after ids.Layer, limit int) (missing []ids.Layer) {
+	for _, k := range v.Keys(schema.MissingKey(after).Tag(0), schema.Table(schema.TableMissing).End(), limit) {
+		missing = append(missing, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
+	}
+	return missing
+}
+
+// dismissAlarms forgets the alarms, which the next look at the bucket may raise again.
+func dismissAlarms(tx *catalog.Tx) {
+	const page = 1024
+	for after := (ids.Layer{}); tx.State.Losses.Alarms > 0; {
+		missing := MissingLayers(&tx.View, after, page)
+		if len(missing) == 0 {
+			return
+		}
+		for _, id := range missing {
+			var f schema.Finding
+			if tx.Get(schema.MissingKey(id), &f) && f.Alarm {
+				tx.UnmarkMissing(id)
+			}
+		}
+		after = missing[len(missing)-1]
+	}
+}
+
+// FoundBefore returns the serial with which an operator can accept the findings so far.
+// It is 0 while another history may be using the same serials. It is also 0 until the
+// shard is settled, since old disks may have marked links whose parents are whole again.
+func FoundBefore(s *schema.State) uint64 {
+	if s.Serving() != nil || s.Recovery.Recovering() {
+		return 0
+	}
+	return s.NextSerial()
+}
+
+// Showed reports whether a FoundBefore is certainly this history's, which its block proves (I14).
+// Another history's could cover findings that the operator has never seen.
+func Showed(s *schema.State, foundBefore uint64) bool {
+	return schema.BlockOf(foundBefore) == s.Serials.Block()
+}
+
+// AcceptLoss gives up the findings that were made before a serial, among about limit
+// from a key on. A missing layer is dropped with all that rests on it, and an object
+// that is unaccounted for is condemned. It returns where to go on, or nil at the end.
+func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []byte) {
+	if len(from) == 0 {
+		from = schema.Table(schema.TableMissing)
+	}
+	table := from[0]
+	if table != schema.TableMissing && table != schema.TableUnaccounted {
+		return nil
+	}
+	keys := tx.Keys(from, schema.Table(table).End(), limit)
+	for _, k := range keys {
+		var f schema.Finding
+		if !tx.Get(k, &f) || f.FoundAt >= before {
+			continue
+		}
+		if table == schema.TableMissing {
+			giveUp(tx, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
+			continue
+		}
+		tx.DeleteRow(k)
+		tx.State.Losses.Unaccounted--
+		tx.State.Losses.UnaccountedBytes -= f.Size
+		if l, found := tx.LayerOrLink(k.LastSerial()); !found {
+			adoptOrphan(tx, l)
+		}
+	}
+	switch {
+	case len(keys) == limit:
+		return keys[limit-1].Tag(0)
+	case table == schema.TableMissing:
+		return schema.Table(schema.TableUnaccounted)
+	}
+	return nil
+}
+
+// MissingAfter says whether AcceptLoss would go on among the missing layers, and after which.
+func MissingAfter(from []byte) (after ids.Layer, missing bool) {
+	if len(from) == 0 {
+		return ids.Layer{}, true
+	}
+	return ids.Layer{Shard: schema.Key(from).ShardAt(1), Serial: schema.Key(from).SerialAt(1 + 2)}, from[0] == schema.TableMissing
+}
+
+// giveUp drops a missing layer, or the link to it. The shard grants nothing until
+// its passes have dropped what rests on that, and deletes nothing until it is resumed.
+func giveUp(tx *catalog.Tx, id ids.Layer) {
+	tx.UnmarkMissing(id)
+	if !tx.State.Recovery.Recovering() {
+		enterPhase(tx, schema.PhaseRepairing, acceptedPause)
+	}
+	if link, found := tx.LinkTo(id); found {
+		tx.CondemnRow(link, tx.Env.Now)
+		lose(tx, link.ID.Serial)
+	} else if l, err := tx.UsableLayer(id); err == nil {
+		drop(tx, l)
+	}
+}

@@ -1,0 +1,204 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// The bucket fences the catalog (I15). A copy of a shard's disks, or a set of old
+// ones, is a second history of the shard, and no row can tell it from the first.
+// So each shard keeps an ownership record in every bucket, which names one commit.
+// The leader reads the records, judges them in a commit, and replaces them on
+// condition that they have not changed. Only a history that contains the named
+// commit can do that, and a shard deletes only what it condemned before a commit
+// that has reached the records. Package ownership does the reading and writing.
+
+// These say why a shard may not write its record yet.
+var (
+	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist")
+	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back")
+	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
+
+	errReadOvertaken = errors.New("the shard has written its ownership record since this read began, so it must read again")
+)
+
+// A Record is the value of an ownership record. No two writes have the same one.
+type Record struct {
+	Epoch      string `json:"epoch"`             // a random value
+	Number     uint64 `json:"number"`            // it rises with each write
+	Block      uint64 `json:"block"`             // of serials, which the writer was using
+	Generation int    `json:"generation"`        // how many restores came before the writer
+	Final      bool   `json:"final,omitempty"`   // the writer had stopped granting
+	Buckets    int    `json:"buckets,omitempty"` // how many the repository has, in case their markers are lost
+}
+
+// ParseRecord reads a record. Anything else that a store may return is an error.
+func ParseRecord(value string) (Record, error) {
+	var r Record
+	err := json.Unmarshal([]byte(value), &r)
+	if err != nil || r.Epoch == "" || r.Number == 0 || r.String() != value {
+		return Record{}, fmt.Errorf("%.100q is not an ownership record", value)
+	}
+	return r, nil
+}
+
+// String returns the record as it is stored.
+func (r Record) String() string {
+	text, _ := json.Marshal(r) // these fields cannot fail
+	return string(text)
+}
+
+// NoteColdStart comes first in each epoch, with the engine's name for the last
+// time that the shard started with no majority of its replicas running.
+func NoteColdStart(tx *catalog.Tx, coldStart uint64) {
+	if o := &tx.State.Ownership; o.ColdStart != coldStart {
+		o.ColdStart = coldStart
+		doubtHistory(tx.State)
+		if !tx.State.Recovery.Recovering() { // a recovery does more than the search
+			o.Searching = true
+			o.Unissued = cmp.Or(o.Unissued, tx.State.NextSerial())
+		}
+	}
+}
+
+// doubtHistory makes the shard assume that another history has got ahead of it.
+func doubtHistory(s *schema.State) {
+	o := &s.Ownership
+	o.Unchecked = true
+	o.Waiting = true
+	o.Wait = schema.Wait{Number: o.Wait.Number + 1} // these disks may be a copy of some that have waited
+	o.StartedAt = o.Number
+	s.Serials.Inherited = true
+	s.Serials.Claimed = false
+}
+
+// TakeOver accepts exactly the values that an operator has seen, one for each
+// bucket and empty where there is no record. The shard has lost whatever their
+// history did, so it must recover (I12). The caller then ends the epoch.
+func TakeOver(tx *catalog.Tx, values []string) {
+	accept(tx.State, values)
+	goBack(tx, takenOverPause)
+}
+
+func accept(s *schema.State, values []string) {
+	s.LastHolder |= schema.HolderBlock - 1 // even an empty catalog may be following one that issued some
+	s.Ownership.Foreign = false
+	s.Ownership.Accepted = strings.Join(values, "\n") + "\n"
+}
+
+func accepts(o *schema.Ownership, bucket int, value string) bool {
+	lines := slices.Collect(strings.Lines(o.Accepted))
+	return bucket < len(lines) && lines[bucket] == value+"\n"
+}
+
+// StopGranting ends this epoch's grants, and makes its later records final.
+func StopGranting(tx *catalog.Tx) { tx.State.Ownership.Stopping = true }
+
+// A Reading is what a leader has read from the buckets, and what it knows of itself.
+type Reading struct {
+	Values     []string // one for each bucket; empty where it said that there is no record
+	Epoch      string
+	Generation int
+	// These are about the wait after a cold start, and are from before the read.
+	Wait       uint64        // its number
+	Waited     time.Duration // in this epoch and the earlier ones
+	LongEnough bool
+	// WrittenBefore is Ownership.Written as it was before the read began. A write
+	// that was confirmed later may have overtaken the read.
+	WrittenBefore uint64
+}
+
+// A RecordWrite is a new value for the records. It may be written once the
+// decision that prepared it is committed.
+type RecordWrite struct {
+	Record
+	covers uint64
+}
+
+// JudgeRecords decides whether the records belong to this history. If they do,
+// and may be replaced, it prepares the next value.
+func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
+	o := &tx.State.Ownership
+	var absent, old, stale bool
+	for bucket, value := range read.Values {
+		if value == "" {
+			absent = absent || !accepts(o, bucket, value)
+			continue
+		}
+		record, err := ParseRecord(value)
+		if err != nil && !accepts(o, bucket, value) {
+			return RecordWrite{}, err
+		}
+		own := inHistory(tx, record)
+		if !own && !accepts(o, bucket, value) {
+			// It may be the value that a takeover accepted, and that the shard has replaced since.
+			if read.WrittenBefore < o.Written && !o.Foreign {
+				return RecordWrite{}, errReadOvertaken
+			}
+			o.Foreign = true
+		}
+		stale = stale || own && record.Number < read.WrittenBefore && !accepts(o, bucket, value)
+		writtenSinceStart := own && record.Number > o.StartedAt
+		old = old || !writtenSinceStart && !record.Final
+		if record.Block > tx.State.Serials.Block() {
+			tx.State.Serials.LowestBlock = max(tx.State.Serials.LowestBlock, record.Block+1)
+		}
+	}
+	switch {
+	case o.Foreign:
+		return RecordWrite{}, schema.ErrForeign
+	case stale:
+		return RecordWrite{}, ErrRecordStale
+	case absent && o.Founded:
+		return RecordWrite{}, ErrRecordMissing
+	}
+	if !absent {
+		if !o.Founded {
+			o.Wait.Poll = schema.Poll{} // it has had no pins repeated so far
+		}
+		o.Founded = true
+		o.Unchecked = false
+	}
+	noteReading(o, read)
+	// No other shard can join, and so none can confirm, until shard 0 has been founded.
+	awaitsOthers := !o.Wait.Poll.Done && (o.Founded || tx.Shard != 0)
+	if o.Waiting && old && (!o.Wait.Confirmed || awaitsOthers) {
+		return RecordWrite{}, ErrMustWait
+	}
+	o.Number++
+	tx.PutRow(schema.EpochKey(read.Epoch), &schema.Pointer{To: o.Number})
+	next := Record{
+		Epoch: read.Epoch, Number: o.Number, Block: tx.State.Serials.Block(), Generation: read.Generation, Final: o.Stopping,
+		Buckets: len(read.Values),
+	}
+	return RecordWrite{Record: next, covers: tx.State.NextSerial()}, nil
+}
+
+// inHistory reports whether this history contains the commit that prepared a record.
+func inHistory(tx *catalog.Tx, r Record) bool {
+	var last schema.Pointer
+	return tx.Get(schema.EpochKey(r.Epoch), &last) && r.Number <= last.To
+}
+
+// RecordWritten takes the news that every bucket has accepted a write.
+func RecordWritten(tx *catalog.Tx, w RecordWrite) catalog.Covered {
+	o := &tx.State.Ownership
+	if w.Number <= o.StartedAt { // an operator has taken over since it was prepared
+		return catalog.Covered{}
+	}
+	o.Founded = true
+	o.Unchecked = false
+	o.Waiting = false
+	endSearch(o)
+	o.Accepted = ""
+	o.Written = max(o.Written, w.Number)
+	return catalog.NewCovered(w.covers)
+}

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
+func Pause(tx *catalog.Tx, reason string) {
+	if s := tx.State; s.Paused == s.OperatorsPause {
+		addPause(s, reason)
+	}
+}
+
+// PauseForOperator stops condemning and deleting, for an operator. The first reason stands.
+func PauseForOperator(tx *catalog.Tx, reason string) {
+	s := tx.State
+	s.OperatorsPause = cmp.Or(s.OperatorsPause, reason)
+	s.Paused = cmp.Or(s.Paused, reason)
+}
+
+// addPause keeps the earlier reasons, since whoever ends one of them ends all.
+func addPause(s *schema.State, reason string) {
+	if s.Paused == "" {
+		s.Paused = reason
+	} else if !strings.Contains(s.Paused, reason) {
+		s.Paused = reason + "; before that, " + s.Paused
+	}
+}
+
+// Resume undoes Pause, and ends the alarms for missing objects.
+func Resume(tx *catalog.Tx) {
+	tx.State.Paused = ""
+	tx.State.OperatorsPause = ""
+	dismissAlarms(tx)
+}

@@ -1,0 +1,168 @@
+package recovery
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A restore, a forced start or the loss of a majority's disks takes a shard back in
+// time, and leaves the bucket and the other shards where they were. So it grants
+// nothing until it is settled, and deletes nothing until an operator says so (I12).
+// This file has the phases, and mend.go the work.
+
+const (
+	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
+	forcedPause    = "alarm: the shard was forced to start or lost a majority of its disks, and may have forgotten holds and snapshots"
+	takenOverPause = "alarm: the shard took the bucket over from another history, and lacks that history's holds and snapshots"
+	forgottenPause = "alarm: the shard has lost commits, as on old disks or an old copy of the database, and may have forgotten holds and snapshots"
+	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
+)
+
+// EnterEra takes the shard back in time, once for each of the engine's eras. Their
+// count outlives any crash, so whichever arbiter first commits does it.
+func EnterEra(tx *catalog.Tx, era uint64) {
+	if k := schema.Table(schema.TableEra).Serial(era); era != 0 && !tx.Has(k) {
+		tx.PutKey(k)
+		goBack(tx, forcedPause)
+	}
+}
+
+// goBack begins a recovery, or begins it again.
+func goBack(tx *catalog.Tx, pause string) {
+	s := tx.State
+	doubtHistory(s)
+	endSearch(&s.Ownership) // a recovery does more
+	enterPhase(tx, schema.PhaseScanning, pause)
+	s.Recovery.Before = s.NextSerial()
+	s.Reconcile.After = 0
+	// A silent holder may have been fenced since, and its host be running again.
+	for _, w := range tx.AllWatched() {
+		tx.DeleteRow(schema.WatchedKey(w.Number))
+	}
+}
+
+// enterPhase stops grants and deletion.
+func enterPhase(tx *catalog.Tx, p schema.Phase, pause string) {
+	s := tx.State
+	s.Recovery.Phase = p
+	noteChange(tx)
+	addPause(s, pause)
+}
+
+func noteChange(tx *catalog.Tx) { tx.State.Recovery.Version = tx.NewSerial() }
+
+// MayScan reports whether a recovering shard may look for its layers. It must have
+// written its record first, or the history before it could still be deleting (I15).
+func MayScan(s *schema.State) bool { return s.Serving() == nil && !s.Ownership.Waiting }
+
+// NoteGoingBack takes the news that some shard has gone back in time.
+func NoteGoingBack(tx *catalog.Tx) {
+	if !tx.State.Recovery.GoneBack() {
+		noteChange(tx)
+	}
+}
+
+// NoteLostCommits takes the news that the search after a cold start has found a trace of
+// commits that the record never named. Deletion waits for an operator, as after a recovery.
+// Those commits could delete nothing, so the shard has no layers to look for and grants on.
+func NoteLostCommits(tx *catalog.Tx) {
+	if !tx.State.Recovery.NotResumed() {
+		enterPhase(tx, schema.PhaseRecovered, forgottenPause)
+	}
+}
+
+// NoteBrokenLink takes the news that another shard has a live link to a parent here which
+// is not whole. A link is live only once its parent is sealed, so a parent that is open
+// or was never issued shows that this shard has lost commits. Anything else is the loss
+// of another shard: of the link's, which has a link back that it had released, or of one above.
+func NoteBrokenLink(tx *catalog.Tx, parent ids.Layer) {
+	l, found := tx.LayerOrLink(parent.Serial)
+	if found && l.State == schema.Open || !tx.WasIssued(parent.Serial) {
+		NoteLostCommits(tx)
+	}
+}
+
+// FinishScan notes that ReportMissing has been told of every missing object.
+func FinishScan(tx *catalog.Tx) {
+	if r := &tx.State.Recovery; r.Phase == schema.PhaseScanning && MayScan(tx.State) {
+		r.Phase = schema.PhaseRepairing
+		noteChange(tx)
+	}
+}
+
+// FinishRepair lets the shard grant, unless it has changed since the caller
+// saw a whole round of passes change nothing anywhere.
+func FinishRepair(tx *catalog.Tx, stamp uint64) {
+	if r := &tx.State.Recovery; r.Phase == schema.PhaseRepairing && r.Version == stamp {
+		r.Phase = schema.PhaseRecovered
+	}
+}
+
+// End returns why the collector may not be resumed, if it may not.
+func End(tx *catalog.Tx, restoreAccepted bool) error {
+	r := &tx.State.Recovery
+	if r.Recovering() {
+		return r.Err()
+	} else if r.Restored && !restoreAccepted {
+		return schema.ErrRestored
+	}
+	*r = schema.Recovery{Version: r.Version}
+	return nil
+}
+
+// A LinkHold is the hold of another shard's link.
+type LinkHold struct {
+	catalog.LinkPin
+	ID ids.Hold
+}
+
+// LinkHolds lists them, oldest first.
+func LinkHolds(v *schema.View, after uint64, limit int) (found []LinkHold) {
+	for _, h := range v.Holds(schema.LinkHolder, after, limit) {
+		found = append(found, LinkHold{catalog.LinkPin{Parent: h.Layer, Token: h.Token}, h.ID})
+	}
+	return found
+}
+
+// PresentPin says what has become of a pin that this shard once made. It returns the
+// pin of the shard's link to that parent, with no token if there is no link. It
+// returns the pin itself if the hold must stay: while a dying link waits for its
+// children's deletion, and while the shard is paused, because a VM may then still be
+// reading a child that it has forgotten.
+//
+// Any other answer releases the hold, so it counts as a deletion (I15).
+func PresentPin(tx *catalog.Tx, old catalog.LinkPin) catalog.LinkPin {
+	if tx.State.WhyPaused() != "" || tx.Count(schema.DyingToKey(old.Parent), 1) > 0 {
+		return old
+	}
+	present, _ := PinOfLink(&tx.View, old.Parent)
+	return present
+}
+
+// NewPlace returns a place that only a later write of the record can cover.
+func NewPlace(tx *catalog.Tx) uint64 { return tx.NewSerial() }
+
+// Supersede releases a link's hold if its shard has no such link, or if the link
+// has a hold under another token. Nothing else would ever release it (I10).
+func Supersede(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
+	if present.Token == old.Token {
+		return
+	}
+	if present.Token != (ids.Token{}) {
+		if hold, err := tx.PinForLink(present); err != nil || hold.Released || hold.ID == old.ID {
+			return
+		}
+	}
+	tx.ReleaseLink(old.ID, 0)
+}
+
+// Holding lists the holders that have holds here.
+func Holding(v *schema.View, after uint32, limit int) (holders []uint32) {
+	for len(holders) < limit && v.Scan(schema.Table(schema.TableHold).Holder(after).End(), schema.Table(schema.TableHold).End(), 1, func(k schema.Key, _ []byte) {
+		after = k.HolderAt(1)
+	}) > 0 {
+		holders = append(holders, after)
+	}
+	return holders
+}

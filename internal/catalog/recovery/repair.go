@@ -1,0 +1,225 @@
+package recovery
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Settling is rounds of passes over every shard, until a whole round changes
+// nothing (I12). In a pass a shard drops all that rests on a layer whose loss an
+// operator has accepted, and reminds the others of all that it counts on them for. Each step is right
+// whenever it is taken, so shards that have lost nothing go on granting.
+// Dropping a row deletes no object. journal/forced-start.md has the cases.
+
+// A pass goes through these, in this order.
+var repairedTables = []byte{schema.TableLinkTo, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
+
+// A RepairPage is what one step of a pass must tell or ask other shards.
+type RepairPage struct {
+	Links  []catalog.LinkPin
+	Named  []ids.Snapshot
+	Intent uint64 // to stamp those with; it is above any that a deletion has cleared
+	Fenced []uint32
+
+	Lost []ids.Snapshot // dropped in this step
+	Next []byte         // where the pass goes on, or nil at its end
+}
+
+// Repair settles about limit rows from a page's Next. Nil starts a pass.
+func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
+	if len(from) == 0 {
+		from = schema.Table(repairedTables[0])
+	}
+	NoteGoingBack(tx)
+	table := from[0]
+	var keys []schema.Key
+	if table != schema.TableHold || tx.State.Recovery.Recovering() { // or no layer is lost
+		keys = tx.Keys(from, schema.Table(table).End(), limit)
+	}
+	if len(keys) == limit {
+		page.Next = keys[limit-1].Tag(0)
+	} else if i := slices.Index(repairedTables, table); i+1 < len(repairedTables) {
+		page.Next = schema.Table(repairedTables[i+1])
+	}
+	for _, k := range keys {
+		switch table {
+		case schema.TableLinkTo:
+			page.Links = append(page.Links, repairLink(tx, k))
+		case schema.TableLost:
+			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
+			page.Next = schema.Table(schema.TableLost) // until it is empty
+		case schema.TableHold:
+			repairHold(tx, ids.Hold{Shard: tx.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()})
+		case schema.TableIntent:
+			tx.DeleteRow(k) // its stamp may be lost, and its Naming will start again
+		case schema.TableNamed:
+			page.Named = append(page.Named, ids.Snapshot{Shard: k.ShardAt(1), Serial: k.SerialAt(1 + 2)})
+		case schema.TableFenced:
+			page.Fenced = append(page.Fenced, k.HolderAt(1))
+		}
+	}
+	if page.Named = slices.Compact(page.Named); len(page.Named) > 0 {
+		page.Intent = tx.NewSerial()
+	}
+	return page
+}
+
+// LiveLinksTo returns the pins of the live links whose parents are on one shard, among
+// about limit links from a page's Next. Nil starts with the first.
+func LiveLinksTo(tx *catalog.Tx, shard ids.Shard, from []byte, limit int) (page RepairPage) {
+	links := schema.Table(schema.TableLinkTo).Shard(shard)
+	if bytes.Compare(from, links) < 0 {
+		from = links
+	}
+	keys := tx.Keys(from, links.End(), limit)
+	if len(keys) == limit {
+		page.Next = keys[limit-1].Tag(0)
+	}
+	for _, k := range keys {
+		link, _ := tx.LinkTo(ids.Layer{Shard: shard, Serial: k.LastSerial()})
+		if link.State == schema.Sealed {
+			page.Links = append(page.Links, repairLink(tx, k))
+		}
+	}
+	return page
+}
+
+// ParentMissing reports whether a link's parent was not whole when its pin was last repeated.
+func ParentMissing(v *schema.View, pin catalog.LinkPin) bool {
+	return v.Has(schema.MissingKey(pin.Parent))
+}
+
+// repairLink replaces a token from before the shard went back. In the lost
+// commits its link may have died, and that release may still be on its way.
+func repairLink(tx *catalog.Tx, k schema.Key) catalog.LinkPin {
+	link, _ := tx.LinkTo(ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
+	if link.Token.Serial() < tx.State.Recovery.Before {
+		return newToken(tx, link)
+	}
+	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
+}
+
+func newToken(tx *catalog.Tx, link schema.Layer) catalog.LinkPin {
+	link.Token = ids.LinkTokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())
+	tx.PutLayer(link)
+	noteChange(tx)
+	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
+}
+
+// linkOf returns the pending or live link whose present pin this is.
+func linkOf(v *schema.View, pin catalog.LinkPin) (schema.Layer, bool) {
+	link, found := v.LinkTo(pin.Parent)
+	return link, found && link.Token == pin.Token
+}
+
+// Relink takes the news that a link's token can get no hold. It gets another,
+// for the next pass.
+func Relink(tx *catalog.Tx, pin catalog.LinkPin) {
+	if link, current := linkOf(&tx.View, pin); current {
+		newToken(tx, link)
+	}
+}
+
+// NoteParent takes the answer to a link's repeated pin: whether its parent's chain
+// is whole. If it is not, the link's descendants get no new reference (I13).
+func NoteParent(tx *catalog.Tx, pin catalog.LinkPin, whole bool) {
+	link, current := linkOf(&tx.View, pin)
+	switch {
+	case !current:
+	case whole:
+		tx.UnmarkMissing(pin.Parent)
+	case catalog.Referenced(&tx.View, link.ID.Serial):
+		markMissing(tx, pin.Parent, schema.Finding{})
+	default:
+		tx.CondemnRow(link, tx.Env.Now)
+	}
+}
+
+// PinOfLink returns the pin of the pending or live link to a parent on another shard.
+func PinOfLink(v *schema.View, parent ids.Layer) (catalog.LinkPin, bool) {
+	link, found := v.LinkTo(parent)
+	return catalog.LinkPin{Parent: parent, Token: link.Token}, found
+}
+
+// lose queues a layer or link, for the pass to drop what rests on it.
+func lose(tx *catalog.Tx, serial uint64) {
+	tx.PutKey(schema.Table(schema.TableLost).Serial(serial))
+	noteChange(tx)
+}
+
+// drop takes a layer out of its family. If it has an object, that is now a stray (I6).
+func drop(tx *catalog.Tx, l schema.Layer) {
+	if l.ParentRow != 0 {
+		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))
+		tx.ProposeRow(l.ParentRow, schema.Reason{Cause: schema.CauseDropped}, tx.Env.Now)
+	}
+	l.State = schema.Deleted
+	l.Ancestors = ""
+	l.End = &schema.End{Why: schema.Reason{Cause: schema.CauseDropped}, At: tx.Env.Now}
+	tx.PutTombstones(schema.Tombstones{Layers: []uint64{l.ID.Serial}})
+	tx.UnmarkMissing(l.ID)
+	tx.PutLayer(l)
+	lose(tx, l.ID.Serial)
+	policy.UncountLayer(&tx.Tx, &l)
+	tx.State.Recovery.Layers++
+}
+
+// dropDependents drops up to limit snapshots and children of a lost layer, and returns how many.
+func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) int {
+	keepers := schema.Table(schema.TableReference).Serial(lost)
+	keys := tx.Keys(keepers, keepers.End(), limit)
+	for _, k := range keys {
+		if k[len(keepers)] == schema.ByHead {
+			id := ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}
+			tx.DeleteSnapshot(id, math.MaxUint64)
+			page.Lost = append(page.Lost, id)
+			tx.State.Recovery.Snapshots++
+			noteChange(tx)
+		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
+			drop(tx, child)
+		}
+		tx.DeleteRow(k) // a damaged row must not keep the pass going for ever
+	}
+	if len(keys) < limit {
+		tx.DeleteRow(schema.Table(schema.TableLost).Serial(lost))
+	}
+	return len(keys)
+}
+
+// repairHold ends a hold whose layer is no longer usable (I3).
+func repairHold(tx *catalog.Tx, id ids.Hold) {
+	h, r := schema.Hold{ID: id}, &tx.State.Recovery
+	tx.Get(schema.HoldKey(id), &h)
+	if _, err := tx.UsableLayer(h.Layer); err != nil {
+		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseDropped}, tx.Env.Now)
+		if noteChange(tx); id.Holder != schema.LinkHolder {
+			r.Holds++
+		}
+	}
+}
+
+// Unname removes the names of a snapshot that has gone (I11). It runs on shard 0.
+func Unname(tx *catalog.Tx, gone ids.Snapshot) []schema.Name {
+	removed := names.List(&tx.View, gone, "", "", math.MaxInt)
+	for _, n := range removed {
+		names.Remove(tx, n)
+		tx.State.Recovery.Names++
+	}
+	return removed
+}
+
+// RecallFence takes a fence that another shard has (I9).
+func RecallFence(tx *catalog.Tx, holder uint32) {
+	if tx.Shard == 0 {
+		tx.RecordFence(registry.HolderID(tx, holder), "another shard had this fence, and shard 0 had lost it")
+	}
+	tx.Refuse(holder)
+}

@@ -1,0 +1,58 @@
+package registry
+
+import (
+	"math"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
+// which holders send them, and which have stopped. None of it ends a hold (I9).
+
+// Heard takes a holder's first heartbeat, or a suspect's next.
+func Heard(tx *catalog.Tx, holder ids.Holder) error {
+	err := tx.AdmitHolder(holder)
+	if err == nil {
+		tx.RecallHolder(holder)
+		tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
+	}
+	return err
+}
+
+// Suspect marks a watched holder.
+func Suspect(tx *catalog.Tx, holder uint32) {
+	if w, found := tx.Watched(holder); found && w.SuspectSince == 0 {
+		tx.PutRow(schema.WatchedKey(holder), &schema.Watched{SuspectSince: max(tx.Env.Now, 1)})
+	}
+}
+
+// NotFenced notes why a suspect is still one.
+func NotFenced(tx *catalog.Tx, holder uint32, why string) {
+	if w, _ := tx.Watched(holder); w.SuspectSince != 0 && w.NotFenced != why {
+		w.NotFenced = why
+		tx.PutRow(schema.WatchedKey(holder), &w)
+	}
+}
+
+// Fenceable returns a holder if the fence agent may be run for it. It must be
+// a suspect, and its host must have no other life that the agent would end too.
+func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
+	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
+		return schema.Holder{}, false
+	}
+	h := tx.HolderRow(holder)
+	if h.Host == "" {
+		NotFenced(tx, holder, "the agent was not run, because a forced start has lost the host's name")
+		return schema.Holder{}, false
+	}
+	lives, _ := Holders(&tx.View, []byte(tx.State.Secret), h.Host, ids.Holder{}, math.MaxInt) // only a page's start can be refused
+	for _, other := range lives {
+		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || other.ID.Number > holder) {
+			NotFenced(tx, holder, "the agent was not run, because the host has another life, "+other.ID.String())
+			return schema.Holder{}, false
+		}
+	}
+	return h, true
+}

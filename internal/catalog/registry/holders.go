@@ -1,0 +1,107 @@
+package registry
+
+import (
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// HolderID returns the ID that a number would be issued under now. The home is
+// part of the ID, so it stays when shards are added.
+func HolderID(tx *catalog.Tx, number uint32) ids.Holder {
+	return ids.SignHolder([]byte(tx.State.Secret), ids.Shard(number%uint32(tx.State.Shards)), number)
+}
+
+// Register returns the holder for one boot of a host. It runs on shard 0.
+func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
+	boot := schema.Table(schema.TableBoot).Text(host).Text(bootID)
+	var known schema.Pointer
+	if tx.Get(boot, &known) {
+		return tx.HolderRow(uint32(known.To)).ID, nil
+	}
+	if _, due := tx.State.WantsHolders(); due {
+		return ids.Holder{}, schema.ErrNoBlock
+	} else if tx.State.LastHolder == math.MaxUint32 {
+		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
+	}
+	if err := policy.WithinQuota(&tx.Tx, policy.OneHolder, tenants.Host(host)); err != nil {
+		return ids.Holder{}, err
+	}
+	tx.Tenants().Charge(tenants.Host(host), policy.OneHolder)
+	tx.State.LastHolder++
+	id := HolderID(tx, tx.State.LastHolder)
+	if home, found := homeOfMachine(tx, host); found {
+		id = ids.SignHolder([]byte(tx.State.Secret), home, id.Number)
+	}
+	tx.PutHolder(schema.Holder{ID: id, Host: host, BootID: bootID})
+	return id, nil
+}
+
+// homeOfMachine returns the home of an earlier holder of the same machine. They all share one,
+// because a token is decided once on each shard. With many, a host could start as many chains with one grant.
+func homeOfMachine(tx *catalog.Tx, host string) (home ids.Shard, found bool) {
+	machine, _, _ := strings.Cut(host, "/")
+	if machine == "" {
+		return 0, false
+	}
+	for _, name := range []string{machine, machine + "/"} {
+		holders, _ := Holders(&tx.View, []byte(tx.State.Secret), name, ids.Holder{}, 1) // only a page token can be refused
+		if len(holders) > 0 {
+			return holders[0].ID.Home, true
+		}
+	}
+	return 0, false
+}
+
+// Holders lists the holders of one host, or of all that start with host if it is
+// empty or ends in a slash, ordered by host and boot ID. It starts after the
+// holder with that ID, unless it is zero.
+func Holders(v *schema.View, secret []byte, host string, after ids.Holder, limit int) ([]schema.Holder, error) {
+	from := schema.Table(schema.TableBoot)
+	isPrefix := host == "" || strings.HasSuffix(host, "/")
+	if isPrefix {
+		from = append(from, host...)
+	} else {
+		from = from.Text(host)
+	}
+	to := from.End()
+	if after != (ids.Holder{}) {
+		if !after.SignedBy(secret) {
+			return nil, schema.UnknownHolder
+		}
+		last := v.SignedHolder(secret, after.Number)
+		if last.Host != host && !(isPrefix && strings.HasPrefix(last.Host, host)) {
+			return nil, schema.UnknownHolder
+		}
+		from = schema.Table(schema.TableBoot).Text(last.Host).Text(last.BootID).Tag(0)
+	}
+	var numbers []uint32
+	v.Scan(from, to, limit, func(k schema.Key, data []byte) {
+		var p schema.Pointer
+		v.DecodeRow(k, data, &p)
+		numbers = append(numbers, uint32(p.To))
+	})
+	holders := make([]schema.Holder, len(numbers))
+	for i, number := range numbers {
+		holders[i] = v.SignedHolder(secret, number)
+		holders[i].Watch, holders[i].Watched = v.Watched(number)
+	}
+	return holders, nil
+}
+
+// Hosts lists the hosts of the holders whose numbers come after this one.
+// A number that was skipped or forgotten has none.
+func Hosts(tx *catalog.Tx, after uint32, limit int) (hosts []string) {
+	for number := after; number < tx.State.LastHolder && len(hosts) < limit; number++ {
+		var h schema.Holder
+		tx.Get(schema.Table(schema.TableHolder).Holder(number+1), &h)
+		hosts = append(hosts, h.Host)
+	}
+	return hosts
+}

@@ -1,0 +1,45 @@
+package registry
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Found makes shard 0 of a new repository ready.
+func Found(tx *catalog.Tx, secret string, shards int) {
+	if !tx.State.Ready {
+		Join(tx, secret, shards, tx.Env.Now-tx.Env.Window)
+	}
+}
+
+// ListShard puts a new shard on shard 0's list. From then on, every fence is
+// driven to it; it copies the earlier ones before it joins (I9).
+func ListShard(tx *catalog.Tx, shard ids.Shard) { LearnShards(tx, int(shard)+1) }
+
+// LearnShards notes that the list has at least n shards.
+func LearnShards(tx *catalog.Tx, n int) { tx.State.Shards = max(tx.State.Shards, n) }
+
+// Join lets a shard grant.
+func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
+	s := tx.State
+	s.Ready, s.Secret, s.Horizon = true, secret, max(s.Horizon, horizon)
+	if s.FingerprintKey == "" {
+		s.FingerprintKey = secret
+	}
+	s.HorizonPace = schema.HorizonPace{FirstHorizon: s.Horizon, AdvancedAt: tx.Env.Uptime, WatchedFrom: tx.Env.Uptime}
+	LearnShards(tx, shards)
+}
+
+// ChangePolicy changes a quota or a retention rule, once for each token. A retry that comes
+// late must not undo a later change. It runs on shard 0.
+func ChangePolicy(tx *catalog.Tx, req catalog.Request, change func(tenants.Tx)) error {
+	return tx.ChangeOnce(req, func() error {
+		if err := tx.MayIssue(); err != nil { // a rule's version must be as unique as an ID
+			return err
+		}
+		change(tx.Tenants())
+		return nil
+	})
+}

@@ -1,0 +1,124 @@
+package schema
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A row lists its fields once, for both encoding and decoding, so that the
+// two cannot drift apart.
+type row interface {
+	fields(*codec)
+}
+
+// A codec appends fields to data or, when reading, takes them from it.
+type codec struct {
+	data    []byte
+	reading bool
+	damaged bool
+}
+
+func Encode(r row) []byte {
+	c := codec{data: make([]byte, 0, 64)}
+	r.fields(&c)
+	return c.data
+}
+
+func Decode(data []byte, r row) bool {
+	c := codec{data: data, reading: true}
+	r.fields(&c)
+	return !c.damaged && len(c.data) == 0
+}
+
+func (c *codec) take(n uint64) []byte {
+	if n > uint64(len(c.data)) {
+		c.damaged = true
+		return nil
+	}
+	taken := c.data[:n]
+	c.data = c.data[n:]
+	return taken
+}
+
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, v *T) {
+	if !c.reading {
+		c.data = binary.AppendUvarint(c.data, uint64(*v))
+		return
+	}
+	n, size := binary.Uvarint(c.data)
+	if *v = T(n); size <= 0 || uint64(*v) != n {
+		c.damaged = true
+		return
+	}
+	c.data = c.data[size:]
+}
+
+func (c *codec) fixed(v []byte) {
+	if c.reading {
+		copy(v, c.take(uint64(len(v))))
+	} else {
+		c.data = append(c.data, v...)
+	}
+}
+
+func (c *codec) text(v *string) {
+	size := uint64(len(*v))
+	if number(c, &size); c.reading {
+		*v = string(c.take(size))
+	} else {
+		c.data = append(c.data, *v...)
+	}
+}
+
+// optional reports whether a row's last fields are there. They cost nothing
+// when they are not.
+func (c *codec) optional(set bool) bool {
+	if c.reading {
+		return len(c.data) > 0
+	}
+	return set
+}
+
+// commonKinds take one byte, and no allocation to read. Add to the end only.
+var commonKinds = []string{"memory", "disk", SyntheticName}
+
+func (c *codec) kind(v *string) {
+	code := slices.Index(commonKinds, *v) + 1
+	switch number(c, &code); {
+	case code == 0:
+		c.text(v)
+	case code < 0 || code > len(commonKinds):
+		c.damaged = true
+	case c.reading:
+		*v = commonKinds[code-1]
+	}
+}
+
+// flags packs up to eight booleans into a byte. The eighth, if set, takes a second one.
+func (c *codec) flags(flags ...*bool) {
+	var bits uint8
+	for i, f := range flags {
+		if *f {
+			bits |= 1 << i
+		}
+	}
+	if number(c, &bits); c.reading {
+		for i, f := range flags {
+			*f = bits&(1<<i) != 0
+		}
+	}
+}
+
+func list[T any](c *codec, items *[]T, fields func(*T, *codec)) {
+	n := uint64(len(*items))
+	if number(c, &n); c.reading {
+		if n > uint64(len(c.data)) {
+			c.damaged = true
+			return
+		}
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		fields(&(*items)[i], c)
+	}
+}

@@ -1,0 +1,72 @@
+package schema
+
+// Tombstones are deleted rows that are kept for a window, so that a late
+// request is told "deleted" and not "unknown". They are also the record of
+// deletions; see record.go.
+type Tombstones struct {
+	Layers, Snapshots []uint64
+	At                int64
+}
+
+func (t *Tombstones) fields(c *codec) {
+	serial := func(n *uint64, c *codec) { number(c, n) }
+	list(c, &t.Layers, serial)
+	list(c, &t.Snapshots, serial)
+	if c.optional(t.At != 0) {
+		number(c, &t.At)
+	}
+}
+
+func (tx *Tx) PutTombstones(t Tombstones) {
+	t.At = tx.Env.Now
+	due := uint64(tx.State.Horizon + tx.Env.Window)
+	tx.PutRow(Table(TableTombstone).Serial(due).Serial(tx.NewSerial()), &t)
+}
+
+// A Deleter says who deleted a snapshot. The values are stored.
+type Deleter uint8
+
+const (
+	byCaller Deleter = iota
+	ByExpiry
+	ByRule
+)
+
+// A cause is what proposed a layer. The values are stored.
+type cause uint8
+
+const (
+	CauseReleased cause = iota // the commonest takes no bytes in a proposal
+	CauseSnapshotDeleted
+	CauseChildDeleted
+	CauseHolderFenced
+	CauseLinkReleased
+	CauseMarked
+	CauseDropped
+)
+
+type Reason struct {
+	Cause  cause
+	Serial uint64 // of the snapshot, the child or the fenced hold
+	Holder uint32 // of that hold
+}
+
+func (r *Reason) fields(c *codec) {
+	number(c, &r.Cause)
+	number(c, &r.Serial)
+	number(c, &r.Holder)
+}
+
+// An End is why a layer was condemned, and when the store confirmed it.
+type End struct {
+	Why Reason
+	At  int64
+	// Place is that of its entry in the delete queue.
+	Place uint64
+}
+
+func (e *End) fields(c *codec) {
+	e.Why.fields(c)
+	number(c, &e.At)
+	number(c, &e.Place)
+}

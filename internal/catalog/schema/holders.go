@@ -1,0 +1,83 @@
+package schema
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+func (tx *Tx) PutHolder(h Holder) {
+	tx.PutRow(Table(TableHolder).Holder(h.ID.Number), &h)
+	tx.PutRow(Table(TableBoot).Text(h.Host).Text(h.BootID), &Pointer{uint64(h.ID.Number)})
+}
+
+// RecallHolder gives a row, with no host, to a holder that shard 0 issued and has
+// forgotten. Then it can be listed and fenced.
+func (tx *Tx) RecallHolder(id ids.Holder) {
+	if !tx.Has(Table(TableHolder).Holder(id.Number)) {
+		tx.PutHolder(Holder{ID: id, BootID: fmt.Sprint("forgotten-", id.Number)})
+	}
+}
+
+// HolderRow reads a holder that is known to exist.
+func (tx *Tx) HolderRow(number uint32) Holder {
+	return tx.SignedHolder([]byte(tx.State.Secret), number)
+}
+
+func (v *View) SignedHolder(secret []byte, number uint32) Holder {
+	var h Holder
+	if k := Table(TableHolder).Holder(number); !v.Get(k, &h) {
+		v.FailDamaged(k)
+	}
+	h.ID = ids.SignHolder(secret, h.ID.Home, number)
+	return h
+}
+
+// Draining reports whether Drain has work.
+func (v *View) Draining() bool { return v.Count(Table(TableDraining), 1) > 0 }
+
+// Driving lists fences that may not have reached every shard.
+func (v *View) Driving(limit int) []uint32 { return v.HoldersIn(TableDriving, 0, limit) }
+
+// Fenced lists the holders that this shard refuses.
+func (v *View) Fenced(after uint32, limit int) []uint32 {
+	return v.HoldersIn(TableFenced, after, limit)
+}
+
+func (v *View) HoldersIn(table byte, after uint32, limit int) []uint32 {
+	var holders []uint32
+	v.Scan(Table(table).Holder(after).Tag(0), Table(table).End(), limit, func(k Key, _ []byte) {
+		holders = append(holders, k.HolderAt(1))
+	})
+	return holders
+}
+
+// A Watched is a holder that has sent a heartbeat, and is not fenced.
+type Watched struct {
+	Number       uint32
+	SuspectSince int64  // Unix milliseconds, or 0
+	NotFenced    string // what came of the fence agent's last turn
+}
+
+func (w *Watched) fields(c *codec) {
+	number(c, &w.SuspectSince)
+	c.text(&w.NotFenced)
+}
+
+// Watched reads a holder's row, if it has one.
+func (v *View) Watched(holder uint32) (Watched, bool) {
+	w := Watched{Number: holder}
+	found := v.Get(WatchedKey(holder), &w)
+	return w, found
+}
+
+// AllWatched lists them all. There is one for each running host.
+func (v *View) AllWatched() (all []Watched) {
+	v.Scan(Table(TableWatched), Table(TableWatched).End(), math.MaxInt, func(k Key, data []byte) {
+		w := Watched{Number: k.HolderAt(1)}
+		v.DecodeRow(k, data, &w)
+		all = append(all, w)
+	})
+	return all
+}

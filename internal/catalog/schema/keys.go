@@ -1,0 +1,176 @@
+package schema
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The schema. A key is its table's letter and then its fields; numbers are
+// big-endian. Layers, links, snapshots, holds and places in queues all take
+// their serials from one counter, so most tables grow only at their end.
+//
+// Rows that live for seconds (holds, queues) have tables of their own, so
+// that their churn never makes the engine rewrite the big tables.
+const (
+	TableState = 'm' // → State
+	TableEra   = 'E' // number of a forced start that has unsettled the shard
+
+	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
+	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
+
+	TableLayer    = 'l' // serial → Layer, which may be a link
+	TableSnapshot = 's' // serial → Snapshot
+	TableHold     = 'H' // holder, serial → Hold
+
+	// The references. A layer is garbage when it has no row in either.
+	TableReference = 'r' // layer, byHead or byChild, serial of the snapshot or child
+	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
+
+	// A condemned child no longer keeps its parent, but must be deleted before it.
+	TableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted
+
+	TableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
+	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot
+	tableExpiry    = 'X' // time of its expiry, serial of such a snapshot
+	TableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
+	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
+
+	TableToken      = 't' // token → record
+	TableOldForward = 'w' // forwarded token below the horizon → shard
+	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
+
+	TableProposed  = 'p' // place → queued
+	TableCondemned = 'd' // place → queued
+	TableDyingLink = 'e' // place → queued
+	TableLost      = 'z' // layer or link that settling has dropped, and that may still have children or snapshots
+
+	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → finding
+	TableUnaccounted = 'U' // serial of an object → finding
+
+	TableFenced   = 'f' // holder
+	TableDraining = 'g' // fenced holder that may still have holds here
+
+	// Package tenants has the tables 'u' and 'v'.
+
+	// Only on shard 0.
+	TableHolder  = 'o' // holder → Holder
+	TableBoot    = 'i' // host, 0, boot ID → holder
+	TableDriving = 'F' // fenced holder that some shard may not yet refuse
+	TableWatched = 'W' // holder → Watched
+	TableName    = 'N' // name, 0 → Name
+	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
+	TableIntent  = 'T' // shard and serial of a snapshot → ticket
+)
+
+const (
+	ByHead  = 0
+	ByChild = 1
+)
+
+// Reread has the tables whose rows are often read twice.
+var Reread = []byte{TableLayer, TableSnapshot, TableLinkTo, TableName, tenants.TableBalances, tenants.TableRecords}
+
+// ReadAhead has the tables whose rows are read just before a decision and in it,
+// and are seldom read soon after they are written.
+var ReadAhead = []byte{TableToken, TableHold}
+
+// A Key is built by appending fields to a table.
+type Key []byte
+
+func Table(table byte) Key { return append(make(Key, 0, 24), table) }
+
+func (k Key) Serial(n uint64) Key   { return binary.BigEndian.AppendUint64(k, n) }
+func (k Key) Holder(n uint32) Key   { return binary.BigEndian.AppendUint32(k, n) }
+func (k Key) Shard(s ids.Shard) Key { return binary.BigEndian.AppendUint16(k, uint16(s)) }
+func (k Key) Tag(b byte) Key        { return append(k, b) }
+func (k Key) Text(s string) Key     { return append(append(k, s...), 0) }
+func (k Key) Token(t ids.Token) Key { return append(k, t[:]...) }
+
+// End returns the first key after all that start with k.
+func (k Key) End() Key {
+	end := slices.Clone(k)
+	for i := len(end) - 1; ; i-- {
+		if end[i]++; end[i] != 0 {
+			return end[:i+1]
+		}
+	}
+}
+
+// SerialAt and those after it read fields back. A key that is too
+// short, as only damage can make it, gives 0, which names nothing.
+func (k Key) SerialAt(i int) uint64 {
+	if i < 1 || len(k) < i+8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(k[i:])
+}
+
+func (k Key) LastSerial() uint64 { return k.SerialAt(len(k) - 8) }
+
+func (k Key) HolderAt(i int) uint32 {
+	if len(k) < i+4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(k[i:])
+}
+
+func (k Key) ShardAt(i int) ids.Shard { return ids.Shard(k.HolderAt(i) >> 16) }
+
+func (k Key) TextAt(i int) string { return string(k[i:max(i, len(k)-1)]) }
+
+func (k Key) TokenAt(i int) (t ids.Token) {
+	copy(t[:], k[i:])
+	return t
+}
+
+func LayerKey(serial uint64) Key    { return Table(TableLayer).Serial(serial) }
+func SnapshotKey(serial uint64) Key { return Table(TableSnapshot).Serial(serial) }
+func TokenKey(t ids.Token) Key      { return Table(TableToken).Token(t) }
+func HoldKey(h ids.Hold) Key        { return Table(TableHold).Holder(h.Holder).Serial(h.Serial) }
+
+func HeadKey(layer, snapshot uint64) Key {
+	return Table(TableReference).Serial(layer).Tag(ByHead).Serial(snapshot)
+}
+
+func ChildKey(layer, child uint64) Key {
+	return Table(TableReference).Serial(layer).Tag(ByChild).Serial(child)
+}
+
+func DyingChildKey(layer, child uint64) Key {
+	return Table(TableDyingChild).Serial(layer).Serial(child)
+}
+
+func EpochKey(epoch string) Key        { return Table(tableEpoch).Text(epoch) }
+func IssuedKey(block uint64) Key       { return Table(tableIssued).Serial(block) }
+func UnaccountedKey(serial uint64) Key { return Table(TableUnaccounted).Serial(serial) }
+func MissingKey(id ids.Layer) Key      { return Table(TableMissing).Shard(id.Shard).Serial(id.Serial) }
+func DyingToKey(id ids.Layer) Key      { return Table(tableDyingTo).Shard(id.Shard).Serial(id.Serial) }
+
+func HeldKey(layer, hold uint64) Key { return Table(TableHeld).Serial(layer).Serial(hold) }
+
+func NamespaceKey(namespace string, snapshot uint64) Key {
+	return Table(TableNamespace).Text(namespace).Serial(snapshot)
+}
+
+func ExpiryKey(at int64, snapshot uint64) Key {
+	return Table(tableExpiry).Serial(uint64(at)).Serial(snapshot)
+}
+
+func LinkToKey(parent ids.Layer) Key {
+	return Table(TableLinkTo).Shard(parent.Shard).Serial(parent.Serial)
+}
+
+// LabelKey has a hash, because a label may be a kilobyte long.
+func LabelKey(namespace string, l Label) Key {
+	sum := sha256.Sum256(Key(nil).Text(namespace).Text(l.Name).Text(l.Value))
+	return append(Table(tableLabel), sum[:8]...)
+}
+
+func WatchedKey(holder uint32) Key { return Table(TableWatched).Holder(holder) }
+func NameKey(name string) Key      { return Table(TableName).Text(name) }
+func NamedKey(s ids.Snapshot) Key  { return Table(TableNamed).Shard(s.Shard).Serial(s.Serial) }
+func IntentKey(s ids.Snapshot) Key { return Table(TableIntent).Shard(s.Shard).Serial(s.Serial) }

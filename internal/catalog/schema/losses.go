@@ -1,0 +1,90 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// ErrMissing decides nothing, because the object may be seen again.
+var ErrMissing = errors.New("a layer of this chain has been missing since a restore or a forced start; see tidemark status")
+
+// Losses counts the findings that wait for an operator.
+type Losses struct {
+	// Missing layers were found during recovery, which expects some. They and
+	// their descendants get no new reference.
+	Missing int64
+	// Alarms are missing layers that were found at any other time. They mean a
+	// bug or an intruder, so deletion stops while there is one.
+	Alarms    int64
+	LastAlarm ids.Layer
+
+	Unaccounted, UnaccountedBytes int64
+}
+
+func (l *Losses) fields(c *codec) {
+	number(c, &l.Missing)
+	number(c, &l.Alarms)
+	layerID(&l.LastAlarm, c)
+	number(c, &l.Unaccounted)
+	number(c, &l.UnaccountedBytes)
+}
+
+// A Finding is a row of tableMissing or tableUnaccounted.
+type Finding struct {
+	FoundAt uint64 // a serial, so that an operator accepts only what was shown
+	Size    int64
+	Alarm   bool
+	Damaged bool // its bytes could not be read, so a HEAD cannot clear it
+}
+
+func (f *Finding) fields(c *codec) {
+	number(c, &f.FoundAt)
+	number(c, &f.Size)
+	c.flags(&f.Alarm, &f.Damaged)
+}
+
+func (l *Losses) CountOf(f Finding) *int64 {
+	if f.Alarm {
+		return &l.Alarms
+	}
+	return &l.Missing
+}
+
+func (tx *Tx) UnmarkMissing(id ids.Layer) {
+	var f Finding
+	if tx.State.Losses.Missing+tx.State.Losses.Alarms > 0 && tx.Get(MissingKey(id), &f) {
+		tx.DeleteRow(MissingKey(id))
+		*tx.State.Losses.CountOf(f)--
+	}
+}
+
+// Whole reports whether no layer of a chain has been missing since a recovery, or has
+// just been given up. It reads the chain only while the shard may have such a layer.
+func (v *View) Whole(s *State, head ids.Layer) bool {
+	if s.Losses.Missing == 0 && !s.Recovery.Recovering() {
+		return true
+	}
+	for serial := head.Serial; serial != 0; {
+		l, found := v.LayerOrLink(serial)
+		id := l.ID
+		if l.IsLink {
+			id = l.Parent
+		}
+		var f Finding
+		if !found || !l.State.Usable() || v.Get(MissingKey(id), &f) && !f.Alarm {
+			return false
+		}
+		serial = l.ParentRow
+	}
+	return true
+}
+
+// alarm says why missing layers have stopped deletion, if they have.
+func (l *Losses) alarm() string {
+	if l.Alarms == 0 {
+		return ""
+	}
+	return fmt.Sprintf("alarm: the objects of sealed layers are missing or damaged (%d of them, lately %v); run tidemark fsck", l.Alarms, l.LastAlarm)
+}

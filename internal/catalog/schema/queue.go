@@ -1,0 +1,58 @@
+package schema
+
+import "math"
+
+// A QueueEntry is an entry in a queue. Entries are keyed by their order of
+// arrival, so a reader that remembers its place never wades through the
+// deleted entries behind it.
+type QueueEntry struct {
+	Place  uint64
+	Serial uint64
+	Since  int64  // when its chain lost its last reference
+	Why    Reason // of a proposal
+}
+
+func (q *QueueEntry) fields(c *codec) {
+	number(c, &q.Serial)
+	number(c, &q.Since)
+	if c.optional(q.Why != Reason{}) {
+		q.Why.fields(c)
+	}
+}
+
+// A Span is the places after After, up to and including Through.
+type Span struct {
+	After, Through uint64
+}
+
+// From returns the span of all places after one.
+func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
+
+func (tx *Tx) Enqueue(table byte, serial uint64, why Reason, since int64) (place uint64) {
+	place = tx.NewSerial()
+	tx.PutRow(Table(table).Serial(place), &QueueEntry{Serial: serial, Since: since, Why: why})
+	return place
+}
+
+// Dequeue reports whether the entry was still there.
+func (tx *Tx) Dequeue(table byte, q QueueEntry) bool {
+	k := Table(table).Serial(q.Place)
+	if !tx.Has(k) {
+		return false
+	}
+	tx.DeleteRow(k)
+	return true
+}
+
+func (v *View) Queue(table byte, span Span, limit int) []QueueEntry {
+	var entries []QueueEntry
+	v.Scan(Table(table).Serial(span.After+1), Table(table).Serial(span.Through+1), limit, func(k Key, data []byte) {
+		q := QueueEntry{Place: k.LastSerial()}
+		v.DecodeRow(k, data, &q)
+		entries = append(entries, q)
+	})
+	return entries
+}
+
+// StillProposed reports whether the proposal at a place waits for its recheck.
+func (v *View) StillProposed(place uint64) bool { return v.Has(Table(TableProposed).Serial(place)) }

@@ -1,0 +1,61 @@
+package schema
+
+import "errors"
+
+// These say why a shard that has gone back in time will not do something yet.
+var (
+	ErrRecovering = errors.New("the shard has gone back in time and is settling, which needs the bucket and every other shard; tidemark fsck waits for that")
+	ErrRestored   = errors.New("the catalog was restored from a backup; read docs/operations.md, and use gc resume --restored")
+)
+
+type Phase uint8
+
+const (
+	PhaseScanning  Phase = iota + 1
+	PhaseRepairing       // every sealed layer has been looked for in the bucket
+	PhaseRecovered       // it grants, and waits for the operator to let it delete
+)
+
+// Recovery is the part of the state that is zero until some shard has gone back in time.
+type Recovery struct {
+	// Version is new after each change that settling makes. It is a serial,
+	// because a count would repeat itself after another forced start.
+	Version uint64
+	// These count what was dropped.
+	Layers, Snapshots, Holds, Names int64
+	// Restored says that a restore is among the causes, which the resume must acknowledge.
+	Restored bool
+
+	Phase  Phase  // 0 once deletion has been resumed
+	Before uint64 // the serials from before the shard went back are below this
+}
+
+func (r *Recovery) fields(c *codec) {
+	c.flags(&r.Restored)
+	number(c, &r.Phase)
+	number(c, &r.Before)
+	number(c, &r.Version)
+	for _, count := range []*int64{&r.Layers, &r.Snapshots, &r.Holds, &r.Names} {
+		number(c, count)
+	}
+}
+
+// GoneBack reports whether any shard ever has, so that links and holders may be forgotten.
+func (r Recovery) GoneBack() bool { return r.Version != 0 }
+
+// Recovering reports whether the shard may still disagree with others, or with the bucket.
+func (r Recovery) Recovering() bool { return r.Phase == PhaseScanning || r.Phase == PhaseRepairing }
+
+// Scanned reports whether the rows have been compared with the bucket.
+func (r Recovery) Scanned() bool { return r.Phase != PhaseScanning }
+
+// NotResumed reports whether the operator has yet to resume.
+func (r Recovery) NotResumed() bool { return r.Phase != 0 }
+
+// Err says why the shard is unsettled, if it is.
+func (r Recovery) Err() error {
+	if r.Recovering() {
+		return ErrRecovering
+	}
+	return nil
+}

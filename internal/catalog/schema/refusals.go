@@ -1,0 +1,77 @@
+package schema
+
+import "errors"
+
+// A Refusal is a final answer to a request. The values are stored.
+type Refusal uint8
+
+// The refusals mean what the API's reasons of the same names mean.
+const (
+	TokenMismatch Refusal = iota + 1
+	TokenExpired
+	LayerCondemned
+	LayerNotSealed
+	ChainTooDeep
+	HolderFenced
+	UnknownHolder
+	UnknownLayer
+	UnknownSnapshot
+	SnapshotDeleted
+	UnknownName
+	NameMoved
+	SnapshotNamed
+	NotGranted
+	GrantLapsed
+	WrongKey
+	ClearOnEncrypted
+	QuotaExceeded
+)
+
+func (r Refusal) Error() string {
+	switch r {
+	case TokenMismatch:
+		return "this token was used for a different request; make a new token for each request"
+	case TokenExpired:
+		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
+	case LayerCondemned:
+		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
+	case LayerNotSealed:
+		return "the bytes of the layer or of an ancestor are missing, wrong or not yet verified; upload what was declared, seal it, and use a new token"
+	case NotGranted:
+		return "no grant, cited hold or scope allows this"
+	case GrantLapsed:
+		return "the grant is past its deadline or revoked; ask the scheduler for another"
+	case WrongKey:
+		return "encryption_key is missing, or does not fit the layer's kind; only an encrypted layer that has a snapshot or a hold of its own can do without it"
+	case ClearOnEncrypted:
+		return "a layer on an encrypted one must be encrypted too, or no key would open its chain"
+	case ChainTooDeep:
+		return "a chain has at most 60 layers; start a new chain"
+	case HolderFenced:
+		return "this holder was fenced; register the host again with a new boot_id"
+	case UnknownHolder:
+		return "this repository does not know that holder; it was never issued, or was lost in a restore or a forced start; call RegisterHost"
+	case UnknownLayer:
+		return "no such layer; it never existed here, or was deleted long ago"
+	case UnknownSnapshot:
+		return "no such snapshot; it never existed here, or was deleted long ago"
+	case SnapshotDeleted:
+		return "the snapshot was deleted"
+	case UnknownName:
+		return "no snapshot has that name; it was never set, or was removed"
+	case NameMoved:
+		return "the name does not point to what was expected; read it again, and use a new token"
+	case SnapshotNamed:
+		return "the snapshot has a name; move or remove its names first"
+	case QuotaExceeded:
+		return "the quota is used up; delete something or have an admin raise it, and use a new token"
+	}
+	return "refused"
+}
+
+// These errors decide nothing, and the request may be sent again.
+var (
+	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
+	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")
+	ErrUnchecked       = errors.New("the store has not said whether the layer's bytes are there")
+)

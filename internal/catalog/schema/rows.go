@@ -1,0 +1,307 @@
+package schema
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Objects returns how many objects hold the layer's bytes: one, or one for each part.
+func (s Spec) Objects() int {
+	if s.PartShift == 0 {
+		return 1
+	}
+	return int((s.Size + s.PartSize() - 1) / s.PartSize())
+}
+
+// ObjectSize returns the size of one of the layer's objects. The first is 0.
+func (s Spec) ObjectSize(n int) int64 {
+	if s.PartShift == 0 {
+		return s.Size
+	}
+	return min(s.PartSize(), s.Size-int64(n)*s.PartSize())
+}
+
+// A LayerState only ever moves forward, except that a stray's tombstone is
+// condemned again. The values are stored, and are those of the API.
+type LayerState uint8
+
+// For a link, Open means pending, Sealed live and Condemned dying.
+const (
+	Open LayerState = iota + 1
+	Sealed
+	Condemned
+	Deleted
+)
+
+// Usable reports whether a new reference may be granted.
+func (s LayerState) Usable() bool { return s == Open || s == Sealed }
+
+// A Spec is what a layer is, fixed before its bytes are uploaded.
+type Spec struct {
+	Kind   string
+	Size   int64
+	SHA256 [32]byte
+	// PartShift is 0, or the layer is stored in parts of 2^PartShift bytes, each
+	// an object of its own, and SHA256 is over their checksums.
+	PartShift uint8
+}
+
+// PartSize returns 0 for a layer in one piece.
+func (s Spec) PartSize() int64 { return 1 << s.PartShift &^ 1 }
+
+func (s *Spec) fields(c *codec) {
+	c.kind(&s.Kind)
+	// The shift rides above the size, so that it costs other layers nothing.
+	const sizeBits = 42
+	packed := s.Size | int64(s.PartShift)<<sizeBits
+	if number(c, &packed); c.reading {
+		s.Size, s.PartShift = packed&(1<<sizeBits-1), uint8(packed>>sizeBits)
+	}
+	c.fixed(s.SHA256[:])
+}
+
+// A Layer is a row of the layer table.
+type Layer struct {
+	ID        ids.Layer
+	Parent    ids.Layer // zero for a root
+	State     LayerState
+	Spec      Spec
+	Synthetic bool // made by the bulk loader, and has no object
+
+	Depth     uint8  // 1 for a root
+	ParentRow uint64 // the row that this one is a child of: its parent, or a link to it
+	Orphan    bool   // adopted from the bucket; it keeps nothing
+	End       *End   // once it is condemned, unless it was never more than a stray
+
+	Payer       Payer
+	NeverSealed bool // it is open, or was condemned while it was
+
+	// Published is the creation time of its latest snapshot, or 0. A link has
+	// the time that the snapshots of its children must come after. See age.go.
+	Published int64
+
+	// Copies of ancestors, and the row that has those above them; see chain.go.
+	// A live link has its whole chain here.
+	Ancestors string
+	Skip      uint64
+
+	// A link stands in for its Parent, which is on another shard.
+	IsLink bool
+	Token  ids.Token // of its pin there
+	Born   int64     // the horizon when it was made
+}
+
+// fields needs the ID to be set, because rows refer to older rows by distance.
+func (l *Layer) fields(c *codec) {
+	child, copies, skips := l.ParentRow != 0, l.Ancestors != "", l.Skip != 0
+	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
+	published := l.Published != 0
+	number(c, &l.State)
+	c.flags(&l.IsLink, &l.Synthetic, &l.Orphan, &child, &foreign, &copies, &skips, &published)
+	number(c, &l.Depth)
+	if published {
+		number(c, &l.Published)
+	}
+	if child {
+		older(c, l.ID.Serial, &l.ParentRow)
+	}
+	if skips {
+		older(c, l.ID.Serial, &l.Skip)
+	}
+	if copies {
+		c.text(&l.Ancestors)
+	}
+	if foreign {
+		layerID(&l.Parent, c)
+	} else if child {
+		l.Parent = ids.Layer{Shard: l.ID.Shard, Serial: l.ParentRow}
+	}
+	if !l.IsLink {
+		l.Spec.fields(c)
+		l.payerFields(c)
+		if c.optional(l.End != nil) {
+			if c.reading {
+				l.End = &End{}
+			}
+			l.End.fields(c)
+		}
+		return
+	}
+	c.fixed(l.Token[:])
+	number(c, &l.Born)
+}
+
+// payerFields takes one byte for a sealed layer of the default namespace, and for filler.
+func (l *Layer) payerFields(c *codec) {
+	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
+	c.flags(&l.NeverSealed, &named)
+	if named {
+		c.text(&l.Payer.Namespace)
+	} else if l.Synthetic {
+		l.Payer.Namespace = SyntheticName
+	}
+	if l.NeverSealed {
+		c.text(&l.Payer.Host)
+	}
+}
+
+// older codes a serial by its distance from a later one.
+func older(c *codec, later uint64, serial *uint64) {
+	distance := later - *serial
+	number(c, &distance)
+	*serial = later - distance
+}
+
+func layerID(id *ids.Layer, c *codec) {
+	number(c, &id.Shard)
+	number(c, &id.Serial)
+}
+
+// A Label is a name and a value on a snapshot.
+type Label struct {
+	Name, Value string
+}
+
+// A Snapshot is a published head, or its tombstone.
+type Snapshot struct {
+	ID        ids.Snapshot
+	Head      ids.Layer
+	Namespace string
+	Labels    []Label // sorted by name
+	Deleted   bool
+	Created   int64 // Unix milliseconds; see age.go
+
+	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See expiry.go.
+	Expires, LatestCreated int64
+	Deleter                Deleter
+
+	// ReplacedBy is the copy in favour of which it was deleted, if any.
+	ReplacedBy ids.Snapshot
+	// These are copies of Tx.Actor.
+	PublishedBy, DeletedBy string
+	// Key is the wrapped key of its head, if that is encrypted. A tombstone has none.
+	Key string
+
+	Token  ids.Token
+	Intent uint64 // the latest under which it may have been named; see name.go
+}
+
+func (s *Snapshot) fields(c *codec) {
+	// The time of creation is stored as its distance from that of the token.
+	late := s.Created - s.Token.UnixMilli()
+	isLate := late != 0
+	stamped := s.Intent != 0
+	replaced := s.ReplacedBy.Serial != 0
+	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
+	retained := s.Expires != 0 || s.LatestCreated != 0 || s.Deleter != byCaller
+	hasKey := s.Key != ""
+	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors, &hasKey, &retained)
+	if hasKey {
+		c.text(&s.Key)
+	}
+	if hasActors {
+		c.text(&s.PublishedBy)
+		c.text(&s.DeletedBy)
+	}
+	if retained {
+		number(c, &s.Expires)
+		number(c, &s.LatestCreated)
+		number(c, &s.Deleter)
+	}
+	if isLate {
+		number(c, &late)
+	} else {
+		late = 0
+	}
+	if replaced {
+		snapshotID(&s.ReplacedBy, c)
+	}
+	if stamped {
+		number(c, &s.Intent)
+	}
+	s.Head.Shard = s.ID.Shard
+	older(c, s.ID.Serial, &s.Head.Serial)
+	c.fixed(s.Token[:])
+	s.Created = s.Token.UnixMilli() + late
+	c.text(&s.Namespace)
+	list(c, &s.Labels, func(l *Label, c *codec) {
+		c.text(&l.Name)
+		c.text(&l.Value)
+	})
+}
+
+// A Hold keeps a layer for a holder. A released hold has no row.
+type Hold struct {
+	ID       ids.Hold
+	Layer    ids.Layer
+	Token    ids.Token
+	Released bool
+	Terms    string // as in Request
+	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
+
+	Snapshot uint64 // that it was pinned by, if any
+}
+
+func (h *Hold) fields(c *codec) {
+	h.Layer.Shard = h.ID.Shard
+	older(c, h.ID.Serial, &h.Layer.Serial)
+	older(c, h.ID.Serial, &h.Snapshot)
+	c.fixed(h.Token[:])
+	if c.optional(h.Terms != "" || h.Key != "") {
+		c.text(&h.Terms)
+	}
+	if c.optional(h.Key != "") {
+		c.text(&h.Key)
+	}
+}
+
+// A Holder is one life of one host.
+type Holder struct {
+	ID           ids.Holder
+	Host, BootID string
+	Fenced       bool
+	FencedFor    string
+	FencedAt     int64
+	FencedBy     string // a copy of Tx.Actor
+
+	// From a row of its own.
+	Watched bool
+	Watch   Watched
+}
+
+func (h *Holder) fields(c *codec) {
+	number(c, &h.ID.Home)
+	c.text(&h.Host)
+	c.text(&h.BootID)
+	c.flags(&h.Fenced)
+	c.text(&h.FencedFor)
+	number(c, &h.FencedAt)
+	if c.optional(h.FencedBy != "") {
+		c.text(&h.FencedBy)
+	}
+}
+
+// A Pointer is a row that only names another.
+type Pointer struct {
+	To uint64
+}
+
+func (p *Pointer) fields(c *codec) { number(c, &p.To) }
+
+// MaxDepth is the most layers that a chain can have.
+const MaxDepth = 60
+
+func (s Spec) KeyCheck() ids.KeyCheck { return ids.CheckInKind(s.Kind) }
+
+// SyntheticName is the kind of filler layers, and the namespace of their snapshots.
+const SyntheticName = "filler"
+
+// LinkHolder owns the holds of other shards' links. No host gets its number,
+// so no public call or fence can touch them (I10).
+const LinkHolder = 0
+
+// A Payer is who a layer is charged to.
+type Payer struct {
+	Namespace string // "" is the default one
+	Host      string // only until the layer is sealed; "" if it is not known
+}

@@ -1,0 +1,128 @@
+package schema
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Two histories of one shard never issue the same ID (I14).
+//
+// A shard has one counter, which only rises. Its values are divided into blocks,
+// and each epoch claims a new block in the bucket and moves the counter to it.
+// Layers, links and snapshots take their serials only from the epoch's own block.
+//
+// Holds take theirs from the counter even before the epoch has a block, so that
+// pins go on after a failover while the bucket is down. That is safe because a
+// second history can only begin with a cold start, and after a cold start nothing
+// is granted until a new block has been claimed.
+
+// blockShift makes a block last for weeks on the busiest shard.
+const blockShift = 36
+
+// BlockOf returns the block that a serial is in.
+func BlockOf(serial uint64) uint64 { return serial >> blockShift }
+
+// FirstSerial returns the first serial of a block.
+func FirstSerial(block uint64) uint64 { return block << blockShift }
+
+// FirstBlock returns the block at which the shards of a repository begin. It differs
+// between repositories, so that an ID which is given to the wrong one names nothing.
+func FirstBlock(repository ids.Repository) uint64 {
+	const choices = 1 << 20 // more would make the serials in rows a byte longer
+	return 1 + uint64(crc32.ChecksumIEEE([]byte(repository))%choices)
+}
+
+// ErrNoBlock decides nothing. It usually lasts for one request to the store.
+var ErrNoBlock = errors.New("the shard must first claim new IDs in the bucket")
+
+// Serials is the part of the state that issues IDs.
+type Serials struct {
+	Next uint64
+	// IssuedTo is one more than the last serial of a layer, link or snapshot in
+	// the counter's block. Earlier blocks have rows in tableIssued.
+	IssuedTo uint64
+	// LowestBlock is above every block that an ownership record has named.
+	LowestBlock uint64
+	// Inherited is set from a cold start until the next claim. Another history
+	// may be using the counter's block meanwhile.
+	Inherited bool
+
+	// Claimed says that this epoch has claimed the counter's block. It is not stored.
+	Claimed bool
+}
+
+func (s *Serials) fields(c *codec) {
+	number(c, &s.Next)
+	number(c, &s.IssuedTo)
+	number(c, &s.LowestBlock)
+	c.flags(&s.Inherited)
+}
+
+func (s *Serials) Block() uint64 { return BlockOf(s.Next) }
+
+// left returns how many serials the counter's block still has.
+func (s *Serials) left() uint64 { return FirstSerial(s.Block()+1) - s.Next }
+
+// exhausted leaves room for the collector's queues, whose places are not IDs.
+func (s *Serials) exhausted() bool { return s.left() < 1<<(blockShift-2) }
+
+// NextSerial returns a bound above every serial issued so far.
+func (s *State) NextSerial() uint64 { return s.Serials.Next }
+
+// EndOfBlock returns the last serial that the counter can reach without a claim.
+func (s *State) EndOfBlock() uint64 { return s.Serials.Next + s.Serials.left() - 1 }
+
+// WantsSerials returns the lowest block of serials that the shard could take, and
+// whether to claim one now, given whether this epoch has one. A block is replaced
+// when half of it is used.
+func (s *State) WantsSerials(hasBlock bool) (lowest uint64, due bool) {
+	lowest = max(s.Serials.Block()+1, s.Serials.LowestBlock)
+	due = !hasBlock || s.Serials.Inherited || s.Serials.left() < 1<<(blockShift-1)
+	return lowest, due && s.Ownership.checked()
+}
+
+// NewSerial returns the counter's next value.
+func (tx *Tx) NewSerial() uint64 {
+	tx.State.Serials.Next++
+	return tx.State.Serials.Next - 1
+}
+
+// MayIssue must have returned nil in the same decision before newID is called.
+func (tx *Tx) MayIssue() error {
+	if !tx.State.Serials.Claimed {
+		return ErrNoBlock
+	}
+	return nil
+}
+
+// NewID returns the serial of a new layer, link or snapshot.
+func (tx *Tx) NewID() uint64 {
+	serial := tx.NewSerial()
+	tx.State.Serials.IssuedTo = serial + 1
+	return serial
+}
+
+// WasIssued reports whether this history issued a layer's serial. The rest of a
+// block does not count, since the history that this one is a copy of may have
+// gone on in it (I13).
+func (tx *Tx) WasIssued(serial uint64) bool {
+	end := Pointer{tx.State.Serials.IssuedTo}
+	if block := BlockOf(serial); block != tx.State.Serials.Block() {
+		end = Pointer{}
+		tx.Get(IssuedKey(block), &end)
+	}
+	return serial < end.To
+}
+
+// Holder numbers come in blocks, and each block after the first is claimed in the
+// bucket before it is used. So no loss of commits can give two hosts one number,
+// which would let the fence of either end the holds of both (I14).
+const HolderBlock = 1 << 12
+
+// WantsHolders returns the lowest block that shard 0 could take, and whether it needs one.
+func (s *State) WantsHolders() (block uint32, due bool) {
+	next := s.LastHolder + 1
+	return next / HolderBlock, next != 0 && next%HolderBlock == 0
+}

@@ -1,0 +1,201 @@
+package schema
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Recent says which layers are new enough that an upload of them may still be on its way.
+// It only tells the collector where to look more often, so no promise rests on it.
+type Recent struct {
+	// From is a serial from between one and two lives of an upload's URL ago. It is 0
+	// until the shard is that old.
+	From uint64
+
+	next   uint64 // what From will be next
+	nextAt int64  // the horizon when the counter was there
+}
+
+func (r *Recent) fields(c *codec) {
+	number(c, &r.From)
+	number(c, &r.next)
+	number(c, &r.nextAt)
+}
+
+// AgeRecent moves Recent on, given the life of an upload's URL in milliseconds. It goes
+// by the horizon, which one wild clock cannot move.
+func (tx *Tx) AgeRecent(life int64) {
+	s := tx.State
+	if s.Horizon-s.Recent.nextAt >= life {
+		s.Recent = Recent{From: s.Recent.next, next: s.NextSerial(), nextAt: s.Horizon}
+	}
+}
+
+// FormatVersion changes whenever an older binary would misread the rows. Formats
+// up to 6 counted no usage, were never released, and cannot be upgraded.
+const FormatVersion = 7
+
+// State is a shard's one row of settings, cursors and counters. The arbiter
+// keeps it in memory, and writes it with every commit that changes it.
+type State struct {
+	Ready   bool   // it is on the list of shards and has copied the fences
+	Secret  string // signs holder IDs
+	Shards  int    // exact on shard 0, and a lower bound elsewhere
+	Horizon int64  // Unix milliseconds; see token.go
+	Paused  string // why deletion is stopped until an operator resumes it; see WhyPaused
+
+	Mark, Reconcile Pass
+	Counts          Counts
+	Recent          Recent
+	Recovery        Recovery
+	Ownership       Ownership
+	Losses          Losses
+
+	Version     int
+	Serials     Serials
+	LastHolder  uint32
+	ExpiredTo   ids.Token // records below this were dropped, unless their thing lived
+	ForgottenTo uint64    // no tombstone is due before this horizon
+
+	// FingerprintKey is the first Secret that the shard had. A restore changes
+	// the Secret, but the records of tokens must go on matching their retries.
+	FingerprintKey string
+
+	// OperatorsPause is the reason of an operator's pause. Paused differs from it if there is an alarm too.
+	OperatorsPause string
+
+	// These are not stored.
+	HorizonPace HorizonPace
+	Cache       *Cache
+}
+
+// A Pass is the checkpoint of a walk over all of a shard's layers.
+type Pass struct {
+	After      uint64 // the last serial seen; 0 between passes
+	Seen       int64
+	Began      int64
+	Finished   int64 // how many passes
+	LastMillis int64 // how long the last one took
+}
+
+// Counts are for people, metrics and place. No promise rests on them.
+type Counts struct {
+	Layers, Bytes               int64 // not yet deleted; only sealed layers have bytes
+	DeletedLayers, DeletedBytes int64
+	Snapshots, Holds, Links     int64
+	Expired                     int64 // snapshots that retention has deleted
+}
+
+func (s *State) fields(c *codec) {
+	number(c, &s.Version)
+	c.flags(&s.Ready)
+	s.Recovery.fields(c)
+	s.Ownership.fields(c)
+	s.Losses.fields(c)
+	s.Recent.fields(c)
+	s.Serials.fields(c)
+	c.text(&s.Secret)
+	c.text(&s.FingerprintKey)
+	number(c, &s.Shards)
+	number(c, &s.Horizon)
+	c.text(&s.Paused)
+	c.text(&s.OperatorsPause)
+	number(c, &s.LastHolder)
+	c.fixed(s.ExpiredTo[:])
+	number(c, &s.ForgottenTo)
+	for _, p := range []*Pass{&s.Mark, &s.Reconcile} {
+		number(c, &p.After)
+		number(c, &p.Seen)
+		number(c, &p.Began)
+		number(c, &p.Finished)
+		number(c, &p.LastMillis)
+	}
+	n := &s.Counts
+	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links, &n.Expired} {
+		number(c, count)
+	}
+}
+
+// Load reads the state for an arbiter that has just taken an epoch.
+func Load(rows engine.Reader) (State, error) {
+	v := NewView(0, rows)
+	s := v.State()
+	if v.err != nil {
+		return State{}, v.err
+	}
+	s.Version = FormatVersion
+	s.Serials.Next = max(s.Serials.Next, 1)
+	s.HorizonPace = HorizonPace{FirstHorizon: s.Horizon}
+	s.Cache = &Cache{began: s.Serials.Next, Loads: map[ids.Shard]HeardLoad{}}
+	return s, nil
+}
+
+// Save adds the state to a batch.
+func (s *State) Save(batch *engine.Batch) { batch.Add(engine.Put, Table(TableState), Encode(s)) }
+
+// WhyPaused says why nothing may be condemned or deleted, or returns "".
+func (s *State) WhyPaused() string {
+	switch {
+	case s.Ownership.Foreign:
+		return "another history of this shard owns the bucket"
+	case s.Recovery.Recovering():
+		return "it is not settled, and grants nothing; " + s.Paused
+	case s.Paused != "" && s.Losses.Alarms > 0:
+		return s.Losses.alarm() + "; besides, " + s.Paused
+	}
+	return cmp.Or(s.Paused, s.Losses.alarm())
+}
+
+// ErrFormat means that the rows were written in a format that this binary does not read.
+var ErrFormat = errors.New("unreadable format")
+
+// State reads the stored state. A new shard has the zero state.
+func (v *View) State() (s State) {
+	data, found := v.GetBytes(Table(TableState))
+	if !found {
+		return s
+	}
+	v.Fail(s.Decode(data))
+	return s
+}
+
+func (s *State) Decode(data []byte) error {
+	intact := Decode(data, s)
+	switch {
+	case s.Version > FormatVersion:
+		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.Version, FormatVersion)
+	case s.Version < FormatVersion:
+		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded; start a new repository in an empty bucket", ErrFormat, s.Version)
+	case !intact:
+		return errors.New("the row with the shard's state is damaged")
+	}
+	return nil
+}
+
+// PausedTwice reports whether both an operator and an alarm have stopped deletion.
+// Whoever ends the operator's pause, perhaps a script, may not know of the alarm.
+func (s *State) PausedTwice() bool {
+	return s.OperatorsPause != "" && (s.Paused != s.OperatorsPause || s.Losses.Alarms > 0)
+}
+
+// HasState reports whether a shard has served, or has been imported whole.
+func (v *View) HasState() bool { return v.Has(Table(TableState)) }
+
+// HasRow reports whether an import has got as far as a key.
+func (v *View) HasRow(k []byte) bool { return v.Has(k) }
+
+// Checkpoint records how far a pass has come, so that the next arbiter
+// resumes it. An after of 0 ends the pass.
+func (tx *Tx) Checkpoint(p *Pass, after uint64, seen int) {
+	if p.After == 0 {
+		p.Began, p.Seen = tx.Env.Now, 0
+	}
+	p.After, p.Seen = after, p.Seen+int64(seen)
+	if after == 0 {
+		p.Finished, p.LastMillis, p.Seen = p.Finished+1, max(tx.Env.Now-p.Began, 0), 0
+	}
+}

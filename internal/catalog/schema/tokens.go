@@ -1,0 +1,68 @@
+package schema
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+type outcome uint8
+
+const (
+	OutcomeRefused outcome = iota + 1
+	OutcomeHeld
+	OutcomePublished
+	OutcomeForwarded
+	OutcomeLoaded
+	OutcomeRenamed
+	OutcomeChanged // an expiry, a quota or a retention rule
+)
+
+// A TokenRecord is the decision on a token (I8).
+type TokenRecord struct {
+	Fingerprint [8]byte
+	Holder      uint32 // the only one that a retry is answered to
+	Outcome     outcome
+
+	Refusal Refusal   // refused
+	Serial  uint64    // the hold, the snapshot, the first filler layer, or what a name pointed to
+	Layer   uint64    // held
+	Added   uint8     // held: how many layers the request added, ending in that one
+	Shard   ids.Shard // forwarded, renamed
+}
+
+func (r *TokenRecord) fields(c *codec) {
+	c.fixed(r.Fingerprint[:])
+	number(c, &r.Holder)
+	switch number(c, &r.Outcome); r.Outcome {
+	case OutcomeRefused:
+		number(c, &r.Refusal)
+	case OutcomeHeld:
+		number(c, &r.Serial)
+		number(c, &r.Layer)
+		number(c, &r.Added)
+	case OutcomePublished, OutcomeLoaded:
+		number(c, &r.Serial)
+	case OutcomeForwarded:
+		number(c, &r.Shard)
+	case OutcomeRenamed:
+		number(c, &r.Shard)
+		number(c, &r.Serial)
+	case OutcomeChanged:
+	default:
+		c.damaged = true
+	}
+}
+
+// A Forward is a token that another shard was asked to decide.
+type Forward struct {
+	Token ids.Token
+	To    ids.Shard
+}
+
+// OldForwards lists the forwards below the horizon whose records are still kept.
+func (v *View) OldForwards(after ids.Token, limit int) []Forward {
+	var found []Forward
+	v.Scan(Table(TableOldForward).Token(after).Tag(0), Table(TableOldForward).End(), limit, func(k Key, data []byte) {
+		var to Pointer
+		v.DecodeRow(k, data, &to)
+		found = append(found, Forward{k.TokenAt(1), ids.Shard(to.To)})
+	})
+	return found
+}

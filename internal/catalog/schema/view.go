@@ -1,0 +1,195 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A View reads a shard's rows, for one goroutine. After a read fails, every
+// row looks absent, so nothing that it returned counts unless Err is nil.
+type View struct {
+	Shard  ids.Shard
+	Reader engine.Reader
+	err    error
+}
+
+// NewView returns a view of a shard's rows.
+func NewView(shard ids.Shard, rows engine.Reader) *View { return &View{Shard: shard, Reader: rows} }
+
+// Err returns the first failure to read.
+func (v *View) Err() error { return v.err }
+
+func (v *View) Fail(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+func (v *View) FailDamaged(k Key) {
+	v.Fail(fmt.Errorf("shard %d: row %q is damaged", v.Shard, []byte(k)))
+}
+
+func (v *View) GetBytes(k Key) ([]byte, bool) {
+	if v.err != nil {
+		return nil, false
+	}
+	data, found, err := v.Reader.Get(k)
+	v.Fail(err)
+	return data, found && err == nil
+}
+
+func (v *View) Has(k Key) bool {
+	_, found := v.GetBytes(k)
+	return found
+}
+
+func (v *View) Get(k Key, r row) bool {
+	data, found := v.GetBytes(k)
+	return found && v.DecodeRow(k, data, r)
+}
+
+func (v *View) DecodeRow(k Key, data []byte, r row) bool {
+	if !Decode(data, r) {
+		v.FailDamaged(k)
+	}
+	return v.err == nil
+}
+
+// Scan visits up to limit rows in [from, to), and returns how many.
+func (v *View) Scan(from, to Key, limit int, visit func(k Key, data []byte)) (n int) {
+	if v.err != nil || limit <= 0 {
+		return 0
+	}
+	v.Fail(v.Reader.Scan(from, to, func(k, data []byte) bool {
+		visit(k, data)
+		n++
+		return n < limit && v.err == nil
+	}))
+	return n
+}
+
+// Keys returns up to limit keys in [from, to), for a caller that must write as it goes.
+func (v *View) Keys(from, to Key, limit int) (found []Key) {
+	v.Scan(from, to, limit, func(k Key, _ []byte) { found = append(found, slices.Clone(k)) })
+	return found
+}
+
+// Count counts the rows under a prefix, up to a limit.
+func (v *View) Count(prefix Key, limit int) int {
+	return v.Scan(prefix, prefix.End(), limit, func(Key, []byte) {})
+}
+
+func (v *View) LayerID(serial uint64) ids.Layer { return ids.Layer{Shard: v.Shard, Serial: serial} }
+
+// LayerOrLink reads a layer or a link.
+func (v *View) LayerOrLink(serial uint64) (Layer, bool) {
+	l := Layer{ID: v.LayerID(serial)}
+	found := v.Get(LayerKey(serial), &l)
+	return l, found
+}
+
+// Layer reads a layer in any state.
+func (v *View) Layer(id ids.Layer) (Layer, error) {
+	l, found := v.LayerOrLink(id.Serial)
+	if !found || l.IsLink || id.Shard != v.Shard {
+		return Layer{}, UnknownLayer
+	}
+	return l, nil
+}
+
+// Unsealed reads a layer and its ancestors for as long as they are open,
+// oldest first. They are all on this shard, because links are to sealed layers.
+func (v *View) Unsealed(head ids.Layer) []Layer {
+	var open []Layer
+	for serial := head.Serial; serial != 0 && len(open) < MaxDepth; {
+		l, found := v.LayerOrLink(serial)
+		if !found || l.IsLink || l.State != Open {
+			break
+		}
+		open, serial = append(open, l), l.ParentRow
+	}
+	slices.Reverse(open)
+	return open
+}
+
+// Snapshot reads a snapshot that is not deleted.
+func (v *View) Snapshot(id ids.Snapshot) (Snapshot, error) {
+	s := Snapshot{ID: id}
+	switch {
+	case !v.Get(SnapshotKey(id.Serial), &s):
+		return s, UnknownSnapshot
+	case s.Deleted:
+		return s, SnapshotDeleted
+	}
+	return s, nil
+}
+
+// Holds lists a holder's holds on this shard, oldest first.
+func (v *View) Holds(holder uint32, after uint64, limit int) []Hold {
+	var found []Hold
+	from := HoldKey(ids.Hold{Holder: holder, Serial: after + 1})
+	v.Scan(from, Table(TableHold).Holder(holder).End(), limit, func(k Key, data []byte) {
+		h := Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder, Serial: k.LastSerial()}}
+		v.DecodeRow(k, data, &h)
+		found = append(found, h)
+	})
+	return found
+}
+
+// PageOfHolds is Holds for a caller's listing. It ends early if the holds have large terms.
+func (v *View) PageOfHolds(holder uint32, after uint64, limit int) (page []Hold, more bool) {
+	const step = 32
+	termBytes := 0
+	for len(page) < limit && termBytes < MaxPageBytes {
+		wanted := min(step, limit-len(page))
+		holds := v.Holds(holder, after, wanted)
+		page = append(page, holds...)
+		if len(holds) < wanted {
+			return page, false
+		}
+		for _, h := range holds {
+			termBytes += len(h.Terms)
+			after = h.ID.Serial
+		}
+	}
+	return page, len(v.Holds(holder, after, 1)) > 0
+}
+
+// MaxPageBytes bounds the labels or the terms that a page reads. A thousand snapshots can have 40 MB of them,
+// and one tenant's listings would then take the nodes' memory and CPU from the others.
+const MaxPageBytes = 512 << 10
+
+func (v *View) LinkTo(parent ids.Layer) (Layer, bool) {
+	var link Pointer
+	if !v.Get(LinkToKey(parent), &link) {
+		return Layer{}, false
+	}
+	return v.LayerOrLink(link.To)
+}
+
+// Layers reads up to limit layers in every state, in order. It also returns
+// the last serial seen, which may be a link's, or 0 at the end of the table.
+func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
+	layers = make([]Layer, 0, limit)
+	var l Layer // it escapes, so there is one for all rows
+	seen := v.Scan(LayerKey(after+1), Table(TableLayer).End(), limit, func(k Key, data []byte) {
+		last = k.LastSerial()
+		if l = (Layer{ID: v.LayerID(last)}); v.DecodeRow(k, data, &l) && !l.IsLink {
+			layers = append(layers, l)
+		}
+	})
+	if seen < limit {
+		last = 0
+	}
+	return layers, last
+}
+
+// LiveHold reads a holder's hold, and reports whether it is in force.
+func (v *View) LiveHold(id ids.Hold) (Hold, bool) {
+	h := Hold{ID: id}
+	found := id.Holder != LinkHolder && v.Get(HoldKey(id), &h)
+	return h, found
+}
