@@ -1,5 +1,7 @@
 # Noticing a dead leader, and stopping without a stall
 
+All but [the last section](#on-etcds-raft) is about Dragonboat, which [has been replaced](raft-library.md).
+
 ## The problem
 
 At 8dea747 the slowest pin took 0.5 to 0.6 s when a leader's node was killed or frozen, and as long when it was stopped
@@ -106,3 +108,31 @@ took 3.4 to over 5 s, a crash of all nodes 9 s or more to work off, and a kill o
 With 150 ms, the conformance suite's large batch cost its shard the leader in two of about eight runs under the race detector. The likely cause is that pulses share a connection with the entries, and wait
 while a large one is encoded, sent and decoded. I first blamed a move for balance, and a reviewer showed that it was another shard's. The timeout is now 300 to 600 ms, and twelve runs passed. **All figures for frozen and cut-off
 nodes, here and elsewhere, were taken with 150 ms, and will be about 150 ms worse.** A killed node is noticed by its hang-up, as before. Pulses on a connection of their own would allow the short timeout again.
+
+## On etcd's Raft
+
+The detector stayed, and the library's clock is never ticked. A node has one timer. Every 30 ms it sends one frame of pulses to each node that follows any of its leaders, on a connection that carries nothing else, so the timeout is
+150 ms again. A pulse names its shard and term, so one replica's failure is still seen. It also carries the commit index, and Raft is shown it only if it has news.
+
+`make grid` at 2,000 references a second on five nodes, on a machine that others kept at a load of 55 to 90. The figures are the slowest pin in ms, and no run had a wrong answer. The old engine was not run beside these.
+
+| | First version | With the handover below |
+|---|--:|--:|
+| No fault | 79 | 38 |
+| Killed | 569 | 279 |
+| Frozen | 293 | |
+| Cut off | 639 | 406 |
+| A rolling restart | 179 | |
+| A restart beside a dead node | 586 | |
+| All killed | 2,376 | 1,778, 1,057, 1,360 |
+| Then the p99 from 5 s on | 45 | 41, 12, 38 |
+
+**The two worst failovers were not elections.** In both, another leader had just begun to hand a shard *to* the node that died. The library refuses entries during a handover, so the arbiter lost its epoch, and its retries backed off for longer
+than the handover took to fail. Now entries wait, and the handover is given up when the other voter has been silent for 120 ms. A fixed short limit would never let a leader behind 100 ms of delay finish one.
+
+In the rolling restart a handover took 4 to 37 ms until the next leader served. The slowest pin was 11 to 27 ms for four of the five nodes. The first node's stop fell into a stall that all shards had.
+
+**One timer for the node had a price that I had not foreseen.** Whichever node's timer came first won all the elections, and balance then needed up to ten moves, seconds apart. Now one voter, chosen by the shard's number, stands 45 ms before the others,
+or 200 ms after a start. Nine shards on three nodes then mostly began with three each.
+
+**A starved process still loses its shards.** With the machine overloaded, nodes stood still for 150 to 470 ms, and one such stall cost three shards their leader. The node now logs that.

@@ -1,8 +1,8 @@
-# Staying with Dragonboat, and how many replicas
+# From Dragonboat to etcd's Raft, and how many replicas
 
 ## The problem
 
-Dragonboat looks dormant, and about 1,500 of our lines work around it. An earlier trial compared it with `go.etcd.io/raft/v3` v3.7.0 and one log for the node. It had three processes, 12 groups,
+Dragonboat looks dormant, and about 1,500 of our lines worked around it. An earlier trial compared it with `go.etcd.io/raft/v3` v3.7.0 and one log for the node. It had three processes, 12 groups,
 400 commits of 2 KiB a second in each, and no rows. Its code is not in this repository.
 
 | | Dragonboat at 8dea747 | etcd-io/raft |
@@ -15,29 +15,75 @@ Dragonboat looks dormant, and about 1,500 of our lines work around it. An earlie
 
 Moving would take about 2,000 new lines, a log with recovery among them, and the start gate would have to be proved again. So the cheap remedies came first.
 
-## The choice
+## The cheap remedies were not enough
 
-We stay. [A detector of our own](failure-detector.md) closes most of the gap in failover, and [marks](restart-marks.md) need nothing from the library. The move was not begun, because it could not have been
-finished and tortured in the time there was. These remain, and are the reasons to make it later:
+[A detector of our own](failure-detector.md) and [marks](restart-marks.md) were built on Dragonboat first. On six machines the slowest pin still took 1,163 ms with a leader killed, 578 with one frozen and 618 in a
+rolling restart. The timeout then had to go back to 300 ms, because large entries held up the pulses. Raft took about half of a node's CPU, in system calls and wake-ups for each replica, and only one log and one
+connection for the node can share those. So we moved. **e013007 has the Dragonboat engine as it was measured then, and 38fa4f1 is the last commit with it.** The start gate, the marks, the rows and all decisions stayed as they were.
 
-- **The CPU of a commit is unchanged.** In one profile at 3,000 references a second on a real disk, Raft took about half of a node's CPU: 19% for stepping, 16% for syncs, 8% for sending and 7% for receiving. That
-  is system calls and wake-ups for each replica, and only one log and one connection for the node would share them. Leaving out the records that only move the commit index would save 2% at most, and was not built.
-- **An idle replica still ticks,** so a node's idle cost grows with its replicas.
-- **A leader whose sync hangs** holds its shard for about 0.8 s, by the timeouts.
-- **Tan reads 32 KiB for each entry,** at a start and for every follower that catches up.
+## One log for the node
 
-## The fuse
-
-Dragonboat reports a broken rule through a logger that the whole process shares. `fuse` used to find the replica by parsing a goroutine profile for a label.
+Only the first of these was built. The others fell to reasoning.
 
 | Option | |
 |---|---|
-| Let the process end | Every shard on the node pays, and a replica that resumes by its mark could fail the same way for ever. |
-| Read the goroutine's label through `go:linkname` | The same trick, on an even less public footing. |
-| **End the goroutine, and have each replica look for its own** | Built. |
+| **A short write-ahead log for the node, and a log for each replica that is synced lazily** | Every byte is written twice. In return the shared log holds only seconds, and a shard's directory is complete after a clean stop. |
+| One log that holds all entries, with an index for each shard | A stopped shard, or a rebuild that needs 8 GiB of one shard's log, pins every file, so live entries must be copied forward. One flipped bit can hit any shard at any time. Deleting, restoring or setting aside one shard's directory no longer means what it says. |
+| A log for each replica, each with its own sync | The cost that we wanted to be rid of. |
+| Pebble as the log | The trial found it a poor one: entries live for seconds and are still flushed and compacted. |
 
-Errors of the disk never needed the logger: the log, the files and the rows that we hand to the libraries know their own fuse, and halt at once. For the rest, each replica asks for a checkpoint, which passes through all of
-its workers. The one that gets no answer in 20 s has failed. That is slower than before, but its shard has gone on without it long since.
+The write-ahead log knows nothing of Raft. It says "these bytes go at this position of that file", so repeating it is harmless. Each run of a replica has a random number, which is in each of its records and
+in the name of an empty file in its directory. That is what keeps a crash's leftovers out of a directory that an operator has emptied or replaced.
+
+A batch is written only after the one before it is synced. So a faulty batch with no other behind it may be torn and is dropped, and one with another behind it is damage. Damage stops only the replicas
+whose *last* write may have been in it; for the others, their own checksums show whether anything is missing. A flipped bit in the very last batch looks like a torn write. That makes an old disk, which the mark and the gate catch.
+
+Each segment of a replica's log begins with a committed entry, the member list as of it, and all entries after it. So a start reads only from the segment that the rows need, there is no index, and a restarted leader
+still serves its whole log. Dragonboat forgot everything before its last flush, so after a restart it rebuilt followers that were a minute behind.
+
+## Driving the library
+
+It has no goroutine. Whoever has an event runs it under the replica's lock, and nothing under that lock waits for a disk. Three things took some thought.
+
+- **Its asynchronous mode does not apply entries that the local disk lacks.** So we tell it at once that entries are stored, and hold back only votes and acknowledgements, its own included. A leader whose disk hangs then
+  commits through two followers.
+- **That mode sends requests for votes before the term is durable.** Two followers could elect a candidate that forgets the term in a crash, and wins it again with other entries. We hold those requests too. This was found
+  by reading; a test shows the election, and not the crash.
+- **It reads old entries in the middle of a step,** and has no way to be told to wait. We say that they are gone, say that the snapshot is not ready, and read the segment in the background.
+
+A broken rule is now a panic in a goroutine that knows its replica. So the search for which replica had lost a goroutine is gone.
+
+## Measured
+
+**All of this is from one 32-core machine that others kept at a load of 40 to 150, and only the CPU times say much.** Three nodes with nine shards, logs on one shared disk, full marks back to back, 15 s each.
+
+| The nodes' CPU for a reference, µs | Dragonboat | etcd-io/raft | Ratio |
+|---|--:|--:|--:|
+| 2,000 a second, side by side | 2,255, 2,091 | 1,436, 1,217 | 0.64, 0.58 |
+| 4,000, side by side, four processors each | 1,317 | 928 | 0.70 |
+| 4,000, in turn | 1,894, 1,098, 1,069 | 1,095, 767, 819 | 0.58, 0.70, 0.77 |
+| 4,000, in turn, collector paused | 1,570, 1,454, 1,448 | 1,068, 748, 1,355 | 0.68, 0.51, 0.94 |
+
+In a profile at 4,000 a second, the log took 7% of a node's CPU, and the network with Raft's steps 6%. One sync served two or three replicas.
+
+**Latency was not shown to be better, and on that machine it was more often worse.** Side by side, the median pin took 16, 38 and 17 ms against 12, 19 and 15. One cause is certain: a write now waits for the sync that is under way
+before its own begins, which is half a sync more. Another was that one node won most elections at a start ([since fixed](failure-detector.md#on-etcds-raft)); the last of those three pairs is from after that.
+Five pairs at 4,000 to 8,000 a second overloaded the machine with both engines, and are left out of the table. The new one missed more calls in each, and used more CPU for a reference in three.
+
+An idle node with nine replicas used 0.21 cores against 0.23, in one pair. I had expected far less. But an idle shard is not idle: its background work makes 13 commits a second, eight of them to advance the horizon and to look for expired tokens.
+
+Tried and left out:
+
+- **Direct writes with `O_DSYNC`.** A sync of 8 KiB took 172 µs instead of 203, and 51 µs of CPU instead of 75. That is 1 or 2% of a node, and needs a second path for file systems that refuse it.
+- **Cutting all shards' groups at the same moments,** every 5 ms by the clock, so that more share a sync. Two pairs were too noisy to show anything.
+
+## Rebuilds, and gossip
+
+A node took all its rebuilds at once, and they filled its disk ([slow-machines.md](slow-machines.md#on-six-machines)). The sender now says how large its rows are, and the receiver takes two at a time, if they fit above its reserve. A replica that
+cannot fit counts as stopped, so it is moved elsewhere and does not wait for ever.
+
+Every node asked every other for its report twice a second. Nodes that share no shard need only each other's news, which still comes at once. For the rest they now ask so seldom that a node gets ten such reports a second in all.
+At sixty nodes that is about 46 requests a second from each, and was 113, by arithmetic; it has not been run at that size. Having one node collect and hand out the loads would save more, and add a role that can fail.
 
 ## Three replicas or five
 
