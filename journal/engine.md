@@ -1,5 +1,7 @@
 # The engine
 
+Dragonboat, of which this tells, [has since been replaced](raft-library.md).
+
 ## The problem
 
 The arbiter needs consistent reads, ordered scans and a guarded write batch. The product's number is

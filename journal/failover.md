@@ -1,5 +1,7 @@
 # The stall when a machine dies
 
+Dragonboat, of which this tells, [has since been replaced](raft-library.md).
+
 The timeouts below have since given way to [a detector of our own](failure-detector.md).
 
 ## The problem

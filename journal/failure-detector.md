@@ -133,6 +133,8 @@ than the handover took to fail. Now entries wait, and the handover is given up w
 In the rolling restart a handover took 4 to 37 ms until the next leader served. The slowest pin was 11 to 27 ms for four of the five nodes. The first node's stop fell into a stall that all shards had.
 
 **One timer for the node had a price that I had not foreseen.** Whichever node's timer came first won all the elections, and balance then needed up to ten moves, seconds apart. Now one voter, chosen by the shard's number, stands 45 ms before the others,
-or 200 ms after a start. Nine shards on three nodes then mostly began with three each.
+or 200 ms after a start. In the next two runs of nine shards on three nodes, no leader had to move.
+
+**A leader whose log hung handed over after 0.5 s at first.** On an overloaded machine that made a third of all moves, although such a leader still commits. Now it stays for 5 s, unless its shard stands still.
 
 **A starved process still loses its shards.** With the machine overloaded, nodes stood still for 150 to 470 ms, and one such stall cost three shards their leader. The node now logs that.

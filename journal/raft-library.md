@@ -68,7 +68,7 @@ In a profile at 4,000 a second, the log took 7% of a node's CPU, and the network
 
 **Latency was not shown to be better, and on that machine it was more often worse.** Side by side, the median pin took 16, 38 and 17 ms against 12, 19 and 15. One cause is certain: a write now waits for the sync that is under way
 before its own begins, which is half a sync more. Another was that one node won most elections at a start ([since fixed](failure-detector.md#on-etcds-raft)); the last of those three pairs is from after that.
-Five pairs at 4,000 to 8,000 a second overloaded the machine with both engines, and are left out of the table. The new one missed more calls in each, and used more CPU for a reference in three.
+Five pairs at 4,000 to 8,000 a second overloaded the machine with both engines, and are left out of the table. The new one missed more calls in each, and used more CPU for a reference in three. It also [moved leaders needlessly](failure-detector.md#on-etcds-raft) in them, which has been fixed but not measured again.
 
 An idle node with nine replicas used 0.21 cores against 0.23, in one pair. I had expected far less. But an idle shard is not idle: its background work makes 13 commits a second, eight of them to advance the horizon and to look for expired tokens.
 

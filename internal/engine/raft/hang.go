@@ -7,7 +7,7 @@ import (
 )
 
 // A replica whose log has not finished a write for diskPatience does not stand for
-// election, and hands over if it leads.
+// election, and may hand over if it leads.
 const diskPatience = 500 * time.Millisecond
 
 // A refusal for lack of room counts for this long. The leader asks again well before.

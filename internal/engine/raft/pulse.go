@@ -61,6 +61,8 @@ func (e *Engine) beat(ctx context.Context) {
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
 	b := beat{now: time.Now(), frames: map[string][]byte{}}
+	const warnEvery = 5 * time.Second
+	var warned time.Time
 	for count := 0; ; count++ {
 		select {
 		case <-ticker.C:
@@ -68,7 +70,8 @@ func (e *Engine) beat(ctx context.Context) {
 			return
 		}
 		gap := time.Since(b.now)
-		if gap > shortestSilence {
+		if gap > shortestSilence && time.Since(warned) > warnEvery {
+			warned = time.Now()
 			e.opts.Log.Warn("this process stood still, so its shards may elect other leaders", "for", gap)
 		}
 		b.late = gap > beatEvery+ownPause

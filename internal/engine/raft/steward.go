@@ -26,6 +26,11 @@ const (
 	// notice a frozen node, which meanwhile looks idle and so the best choice.
 	heirHeard = 120 * time.Millisecond
 
+	// A leader whose log hangs commits through its followers. It stays for up to
+	// hungLogPatience, unless no commit has got through for stillAfter.
+	hungLogPatience = 5 * time.Second
+	stillAfter      = 300 * time.Millisecond
+
 	changePatience = time.Second
 	planEvery      = 500 * time.Millisecond
 	digestEvery    = time.Second
@@ -37,6 +42,8 @@ type steward struct {
 	handedOver time.Time
 	planned    time.Time
 	digested   time.Time
+	applied    uint64
+	appliedAt  time.Time // when the rows were first seen at that index
 }
 
 func (st *steward) work(view cluster.View) {
@@ -56,7 +63,7 @@ func (st *steward) work(view cluster.View) {
 	if stopping {
 		return
 	}
-	if st.k.e.wal.WriteTakes() > diskPatience && st.leaveHungDisk(s, view) {
+	if st.diskHangs() && st.leaveHungDisk(s, view) {
 		return
 	}
 	if st.k.shard == 0 {
@@ -88,6 +95,17 @@ func (st *steward) work(view cluster.View) {
 		st.digested = time.Now()
 		s.start(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // if it fails, the next one makes up for it
 	}
+}
+
+// diskHangs reports whether the node's log hangs, and either has done so for long or the
+// shard stands still, as it does when reads hang too. A move would only cost a busy shard its cache.
+func (st *steward) diskHangs() bool {
+	if applied := st.rows.Applied(); applied != st.applied {
+		st.applied = applied
+		st.appliedAt = time.Now()
+	}
+	takes := st.k.e.wal.WriteTakes()
+	return takes > hungLogPatience || takes > diskPatience && time.Since(st.appliedAt) > stillAfter
 }
 
 // leaveHungDisk hands over to a voter that has synced the whole log. If the disks are
