@@ -154,7 +154,11 @@ func wrongPlaces(w *world) {
 	}
 	w.wantText(serve(func(c *config.Node) { c.Dir = w.TempDir() }), "in use")
 	node.Stop()
-	w.wantText(serve(func(c *config.Node) { c.Dir = otherNode.Dir }), "belongs to", otherNode.URL)
+	w.wantText(serve(func(c *config.Node) { c.Dir = otherNode.Dir }), "belongs to another repository")
+	w.wantText(serve(func(c *config.Node) { // with the key that opens that directory
+		c.Dir = otherNode.Dir
+		c.MasterKey = other.MasterKey()
+	}), "belongs to", otherNode.URL)
 	w.wantText(serve(func(c *config.Node) { c.Stores = other.Buckets() }), "belongs to another repository")
 	w.wantText(serve(func(c *config.Node) { // a new cluster, on this one's bucket
 		c.URL, c.Listen, c.Founders, c.Dir = otherNode.URL, otherNode.Listen, nil, w.TempDir()

@@ -70,6 +70,7 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 	c := &Cache{Options: o}
 	text, _ := os.ReadFile(o.CacheFile) // the bucket stands in for a copy that is missing or damaged
 	cached, _ := decode(o.Bucket.Repository(), text)
+	var copyErr error
 	if len(cached.Roots) > 0 {
 		// The node's own disk is trusted even if it is from before the cluster had a master key.
 		roots, master, err := cached.open(append(slices.Clone(masters), noMaster))
@@ -82,10 +83,15 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 		if errors.Is(err, errDamaged) {
 			cached = document{}
 		} else {
-			o.Log.Warn("the master key does not open this node's copy of the root keys, so it asks the bucket", "error", err)
+			copyErr = err
 		}
 	}
-	if err := c.fetch(ctx, masters, cached.Roots); err != nil {
+	err = c.fetch(ctx, masters, cached.Roots)
+	if err != nil && copyErr != nil && !Fatal(err) {
+		// The first error is only quoted, because the bucket may yet have a copy that opens.
+		return nil, fmt.Errorf("%w; nor does the node's own copy of the root keys open: %v", err, copyErr)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := c.save(masters); err != nil { // the bucket has the keys, and Run tries again

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -9,9 +10,18 @@ import (
 // generation, so a cluster that is restored from a backup has the same keys.
 const keyringName = "keyring.json"
 
-// ReadKeyring returns the keyring and its version, or fails with ErrMissing.
+// ReadKeyring returns the keyring and its version, or fails with ErrMissing. If it is
+// missing because the bucket is another repository's, the error is ErrForeign, so that
+// the caller neither waits for it nor writes it there.
 func (l *Layers) ReadKeyring(ctx context.Context) (data []byte, version string, err error) {
-	return l.buckets[0].Read(ctx, l.ownKey(keyringName))
+	data, version, err = l.buckets[0].Read(ctx, l.ownKey(keyringName))
+	if errors.Is(err, ErrMissing) {
+		markerErr := l.guards[0].checkMarker(ctx)
+		if errors.Is(markerErr, ErrForeign) {
+			return nil, "", markerErr
+		}
+	}
+	return data, version, err
 }
 
 // WriteKeyring replaces a version of the keyring. With no version, it creates the
