@@ -162,6 +162,18 @@ func TestStatusMissesADeadNodeOnPostgres(t *testing.T) {
 	w.waitForStatus(0, "All is well.")
 }
 
+// An operator's script may remove a node before the database has noticed its death.
+func TestRemoveANodeThatHasJustDiedOnPostgres(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Engine: config.EnginePostgres}))
+	dying := w.cluster.Nodes()[1]
+	w.waitForStatus(0, dying.URL, "All is well.")
+	w.wantText(w.cli(2, "node", "remove", dying.URL), "no dead node")
+	dying.Kill()
+	w.cli(0, "node", "remove", dying.URL)
+	w.waitForStatus(0, "All is well.")
+}
+
 // waitForStatus waits, because on a busy machine a part may not answer in time.
 func (w *world) waitForStatus(code int, parts ...string) {
 	w.Helper()

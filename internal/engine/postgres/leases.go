@@ -171,9 +171,16 @@ func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	forgotten, err := e.pool.Exec(ctx, `DELETE FROM tidemark.lost WHERE url = $1`, url)
-	if err == nil && forgotten.RowsAffected() == 0 {
-		err = fmt.Errorf("%w: no dead node is called %q; with PostgreSQL, one that runs is removed by stopping it", cluster.ErrRefused, url)
+	// A node that has just died counts as lost only once its lease has run out.
+	deadline := time.Now().Add(2 * leaseTerm)
+	for {
+		forgotten, err := e.pool.Exec(ctx, `DELETE FROM tidemark.lost WHERE url = $1`, url)
+		if err != nil || forgotten.RowsAffected() > 0 {
+			return nil, err
+		}
+		listed := slices.Contains(e.roster.Load().nodes, url)
+		if !listed || time.Now().After(deadline) || !clock.Sleep(ctx, renewEvery) {
+			return nil, fmt.Errorf("%w: no dead node is called %q; with PostgreSQL, one that runs is removed by stopping it", cluster.ErrRefused, url)
+		}
 	}
-	return nil, err
 }
