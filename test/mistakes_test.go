@@ -93,7 +93,10 @@ func hostileText(w *world) {
 	const hostile = "\x1b[2K\u009b2J\u202e\r\nforged"
 	host := w.register("evil"+hostile, hostile)
 	disk := []files.File{{Name: hostile, Path: w.file([]byte("x"))}}
-	s, err := files.Push(w.ctx, host, files.PushOptions{Files: disk, Namespace: w.namespace(), Labels: map[string]string{hostile: hostile}})
+	s, err := files.Push(w.ctx, host, files.PushOptions{
+		Files: disk, Namespace: w.namespace(), Labels: map[string]string{hostile: hostile},
+		NoEncryption: true, // only then may a layer of plain bytes go on top of it
+	})
 	w.check(err)
 	draft, err := host.AddLayers(w.ctx, s.Head, client.Bytes(hostile, []byte("x")))
 	w.check(err)
