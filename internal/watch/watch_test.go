@@ -61,6 +61,7 @@ func newFleet(t *testing.T, hosts int) *fleet {
 	f := &fleet{T: t, rows: memory.New(), broken: func(string) bool { return false }}
 	f.failOver()
 	f.check(f.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
+		f.holders = nil // the arbiter may undo a grant, and decide it again
 		registry.Found(tx, "secret", 1)
 		for i := range hosts {
 			h, _ := registry.Register(tx, fmt.Sprint("h", i), "boot")
