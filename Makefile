@@ -46,7 +46,7 @@ test: system-packages lint model sdk ## Run the linters, the models, 16,000 simu
 	go test -skip 'Schedules' ./internal/sim ./internal/cluster
 	go test -race -count=1 -timeout 30m -p 5 $$(go list ./... | grep -Ev '/(sim|torture|audit)$$')
 	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
-	go test -count=1 -run 'Test(Audit|MainJob|Trespass|StuckKeys|EveryRule)' ./test/audit
+	go test -count=1 -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./test/audit
 	go test -C peers -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck

@@ -20,11 +20,15 @@ import (
 	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localceph"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
+// shortRun is how long the faults go on in `make test`.
+const shortRun = 15 * time.Second
+
 var (
-	duration = flag.Duration("duration", 15*time.Second, "how long faults go on")
+	duration = flag.Duration("duration", shortRun, "how long faults go on")
 	seed     = flag.Uint64("seed", 1, "picks the faults, but not their timing against the users")
 	engine   = flag.String("engine", config.EngineRaft, "the catalog's engine")
 	patience = flag.Duration("patience", 3*time.Minute, "how long everything may take once the faults have ended")
@@ -41,7 +45,8 @@ type audit struct {
 	users       sync.WaitGroup
 	background  sync.WaitGroup
 	binary, dir string
-	cluster     *local.Cluster // nil if somebody else runs it
+	cluster     *local.Cluster  // nil if somebody else runs it
+	ceph        *localceph.Ceph // nil unless it has the bucket
 	file        clusterfile.File
 	credential  string       // an admin's, if the nodes want one
 	https       *http.Client // presents it
@@ -121,6 +126,10 @@ func (a *audit) start(t *testing.T, o local.Options) {
 		if also != nil {
 			also(i, c)
 		}
+	}
+	if *onCeph {
+		a.startOnCeph(t, o)
+		return
 	}
 	a.binary, a.cluster = localtest.Binary(t), localtest.Start(t, o)
 	a.join(t, a.cluster.File(), a.cluster.Admin())
@@ -219,7 +228,7 @@ func tally(r record) string {
 	for _, e := range r {
 		kind := e.Op
 		switch e.Op {
-		case "fault", "push", "await", "leak", "status", "why", "steer", "forced", excused:
+		case "fault", "push", "await", "leak", "status", "why", "steer", "forced", excused, "granting", "quota", "secret":
 			kind += ", " + e.Name
 		case "look":
 			kind += ", " + e.Got

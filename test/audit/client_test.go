@@ -97,7 +97,7 @@ func (a *audit) try(via *http.Client, limit time.Duration, node, method string, 
 			return "unreadable: " + string(text)
 		}
 		return ""
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound:
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusConflict:
 		_ = json.Unmarshal(text, &failure) // without a reason, the text stands for one
 		if reason, _, ok := strings.Cut(failure.Message, ":"); ok {
 			return reason
@@ -111,12 +111,17 @@ func (a *audit) try(via *http.Client, limit time.Duration, node, method string, 
 // call repeats a call on any node until it is answered. It hangs up on one try
 // in ten at once, so that replies are lost and copies race with each other.
 func (a *audit) call(method string, req fields, reply any) string {
+	return a.callAs(a.https, method, req, reply)
+}
+
+// callAs is like call, with another caller's credential.
+func (a *audit) callAs(via *http.Client, method string, req fields, reply any) string {
 	for patience := 500 * time.Millisecond; a.ctx.Err() == nil; patience += 100 * time.Millisecond {
 		limit := patience
 		if rand.N(10) == 0 {
 			limit = rand.N(2 * time.Millisecond)
 		}
-		if reason := a.try(a.https, limit, pick(a.nodes), method, req, reply); reason != noAnswer {
+		if reason := a.try(via, limit, pick(a.nodes), method, req, reply); reason != noAnswer {
 			return reason
 		}
 		if limit == patience {

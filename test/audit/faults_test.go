@@ -86,6 +86,10 @@ func (a *audit) startAll(*local.Process) (err error) {
 }
 
 func (a *audit) breakStore() {
+	if a.ceph != nil {
+		a.breakCeph()
+		return
+	}
 	a.storm(rand.New(rand.NewPCG(*seed, 2)), target{"the store", a.cluster.Stores, harms})
 }
 

@@ -2,7 +2,9 @@ package audit
 
 import (
 	"flag"
+	"maps"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +73,7 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 		r := a.soFar()
 		t.Logf("in the calm, p99 was %v for Pin, %v for AddLayers, and %v until a chain of 60 was gone",
 			p99(during(r, span, "hold")), p99(during(r, span, "add")), p99(during(r, span, "reclaimed")))
+		a.logStalls(t, append(during(r, span, "hold"), during(r, span, "add")...))
 	}
 	a.dropAll("", churned)
 	a.settle("the bucket has no layer", a.unlikeBucket(nil))
@@ -84,4 +87,21 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 		work = append(work, "forwarded")
 	}
 	a.judge(t, work...)
+}
+
+// logStalls names each second in which a slow grant was due, so that it can be compared with the probes of the machines.
+func (a *audit) logStalls(t *testing.T, grants record) {
+	slow := map[int64]int{}
+	longest := map[int64]time.Duration{}
+	for _, e := range grants {
+		if took := e.End - e.Start; took >= 50*time.Millisecond {
+			second := a.began.Add(e.Start).Unix()
+			slow[second]++
+			longest[second] = max(longest[second], took)
+		}
+	}
+	t.Logf("the calm had %d grants, and %d seconds with a slow one", len(grants), len(slow))
+	for _, second := range slices.Sorted(maps.Keys(slow)) {
+		t.Logf("at Unix time %d, %d grants took 50 ms or more, and one took %v", second, slow[second], longest[second])
+	}
 }

@@ -51,6 +51,16 @@ var rules = []struct {
 	{"a forced start keeps the rest", stockIsRight},
 	{"all that is listed is whole", stockIsWhole},
 	{"no holder ID is given twice", holdersAreUnique},
+	{"volumes read as written", asWanted("volume read")},
+	{"files fail only when the mount is lost", filesFailOnlyWithTheMount},
+	{"a checkpoint is one instant, on any host", checkpointsResume},
+	{"a token has one checkpoint", asWanted("checkpoint again", "checkpoints left")},
+	{"checkpoints grow younger", checkpointsGrowYounger},
+	{"grants and keys give what they say", asWanted("granting")},
+	{"secrets stay hidden", asWanted("secret")},
+	{"usage passes a limit by at most a tenth", usageStaysWithinLimits},
+	{"quotas refuse and count truly", asWanted("quota")},
+	{"retention deletes only what is due", onlyWhatIsDueGoes},
 	{"nothing else fails", nothingElseFails},
 }
 
@@ -87,7 +97,7 @@ var allowed = map[string][]string{
 }
 
 func nothingElseFails(r record) record {
-	judged := []string{"agent", "hold", "add", "save", "again", "see"} // by other rules, whatever the failure
+	judged := []string{"agent", "hold", "add", "save", "again", "see", "file error"} // by other rules, whatever the failure
 	return r.where(func(e event) bool {
 		return e.Err != "" && !slices.Contains(judged, e.Op) && !slices.Contains(allowed[e.Op], e.Err)
 	})

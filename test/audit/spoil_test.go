@@ -29,6 +29,9 @@ var (
 	anEnd  = event{Op: "release", Hold: "a"}
 	aRead  = event{Op: "record read"}
 	aCalm  = event{Op: "calm", End: time.Hour}
+
+	aCheckpoint = event{Op: "checkpoint", Name: "box", Snapshot: "s", Amount: 1, List: []string{"a", "b"}}
+	aUse        = event{Op: "use", Name: "n", Amount: 6, Limit: 10}
 )
 
 // changed is a retry of a request, with another answer.
@@ -40,6 +43,34 @@ func changed(e event, change func(*event)) event {
 
 // lies has, for each rule, ways to break its promise.
 var lies = map[string]map[string]record{
+	"volumes read as written": {"other bytes": inTurn(event{Op: "volume read", Got: "a", Want: "b"})},
+	"files fail only when the mount is lost": {
+		"with no fault":           inTurn(event{Op: "file error", Holder: "h", Err: "EIO"}),
+		"after the fault":         inTurn(event{Op: "fault", Name: killBoth, Holder: "h"}, event{Op: "file error", Holder: "h", Err: "EIO"}),
+		"in a lesser fault":       {{Op: "fault", Name: "kill the server", Holder: "h", End: 9}, {Op: "file error", Holder: "h", Start: 1, End: 2}},
+		"in another host's fault": {{Op: "fault", Name: killBoth, Holder: "g", End: 9}, {Op: "file error", Holder: "h", Start: 1, End: 2}},
+	},
+	"a checkpoint is one instant, on any host": {
+		"bytes of no instant": inTurn(aCheckpoint, event{Op: "resume", Snapshot: "s", Got: "c"}),
+		"two instants":        inTurn(aCheckpoint, event{Op: "resume", Snapshot: "s", Got: "a"}, event{Op: "resume", Snapshot: "s", Got: "b"}),
+	},
+	"a token has one checkpoint": {
+		"a repeat gets another": inTurn(event{Op: "checkpoint again", Got: "s", Want: "t"}),
+		"one that nobody made":  inTurn(event{Op: "checkpoints left", Got: "extra s"}),
+	},
+	"checkpoints grow younger":           {"the same age": inTurn(aCheckpoint, aCheckpoint)},
+	"grants and keys give what they say": {"a forgery works": inTurn(event{Op: "granting", Got: "ok", Want: "refused"})},
+	"secrets stay hidden":                {"a guest's bytes": inTurn(event{Op: "secret", Got: "layers/1"})},
+	"usage passes a limit by at most a tenth": {
+		"too many":            inTurn(aUse, aUse),
+		"room comes too late": inTurn(aUse, aUse, event{Op: "free", Name: "n", Amount: 6}),
+	},
+	"quotas refuse and count truly": {"a refusal is not final": inTurn(event{Op: "quota", Got: "ok", Want: "quota_exceeded"})},
+	"retention deletes only what is due": {
+		"before its time":   inTurn(event{Op: "gone", Snapshot: "s"}, event{Op: "due", Snapshot: "s"}),
+		"never due":         inTurn(event{Op: "gone", Snapshot: "s"}),
+		"before it expires": inTurn(event{Op: "due", Snapshot: "s", Until: time.Second}, event{Op: "gone", Snapshot: "s"}),
+	},
 	"P1 saved": {
 		"an ancestor goes":        inTurn(aChild, aSave, aLoss, aDelete),
 		"a head is condemned":     inTurn(aSave, event{Op: "hold", Layer: "child", Err: "layer_condemned"}),
