@@ -116,21 +116,24 @@ The detector stayed, and the library's clock is never ticked. A node has one tim
 
 `make grid` at 2,000 references a second on five nodes, on a machine that others kept at a load of 55 to 90. The figures are the slowest pin in ms, and no run had a wrong answer. The old engine was not run beside these.
 
-| | First version | With the handover below |
-|---|--:|--:|
-| No fault | 79 | 38 |
-| Killed | 569 | 279 |
-| Frozen | 293 | |
-| Cut off | 639 | 406 |
-| A rolling restart | 179 | |
-| A restart beside a dead node | 586 | |
-| All killed | 2,376 | 1,778, 1,057, 1,360 |
-| Then the p99 from 5 s on | 45 | 41, 12, 38 |
+| | First version | With the handover below | With all that follows, at a load of 41 to 54 |
+|---|--:|--:|--:|
+| No fault | 79 | 38 | 24 |
+| Killed | 569 | 279 | 334 |
+| Frozen | 293 | | 315 |
+| Cut off | 639 | 406 | 281 |
+| A rolling restart | 179 | | 44, 97 |
+| A disk of 20 operations a second | | | 116 |
+| A restart beside a dead node | 586 | | |
+| All killed | 2,376 | 1,778, 1,057, 1,360 | |
+| Then the p99 from 5 s on | 45 | 41, 12, 38 | |
+
+A killed node is not noticed much sooner than a frozen one, most likely because its sockets close late.
 
 **The two worst failovers were not elections.** In both, another leader had just begun to hand a shard *to* the node that died. The library refuses entries during a handover, so the arbiter lost its epoch, and its retries backed off for longer
 than the handover took to fail. Now entries wait, and the handover is given up when the other voter has been silent for 120 ms. A fixed short limit would never let a leader behind 100 ms of delay finish one.
 
-In the rolling restart a handover took 4 to 37 ms until the next leader served. The slowest pin was 11 to 27 ms for four of the five nodes. The first node's stop fell into a stall that all shards had.
+In the first rolling restart a handover took 4 to 37 ms until the next leader served. The slowest pin was 11 to 27 ms for four of the five nodes. The first node's stop fell into a stall that all shards had.
 
 **One timer for the node had a price that I had not foreseen.** Whichever node's timer came first won all the elections, and balance then needed up to ten moves, seconds apart. Now one voter, chosen by the shard's number, stands 45 ms before the others,
 or 200 ms after a start. In the next two runs of nine shards on three nodes, no leader had to move.
