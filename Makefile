@@ -11,11 +11,15 @@ NFPM := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 # A tool is installed again when its version changes, because that renames its stamp.
 stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 
-.PHONY: bench plots build bench-peers demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
+.PHONY: bench plots build bench-baselines demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 .PHONY: conformance alerts console release dist/tidemark
 
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
+
+.PHONY: lab
+lab: ## Build bin/tidemark-lab: the product with bench, torture and the [testing] settings
+	go build -o bin/tidemark-lab ./lab/tidemark-lab
 
 demo: build ## Start a cluster, run the main job where one can watch it, and clean up
 	go run ./examples/demo
@@ -42,24 +46,24 @@ bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoint
 # torture tests run five clusters, too many for the race detector on two cores. Many
 # packages start clusters, and if all ran at once their disks could not finish an election.
 test: system-packages lint model sdk ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
-	go test ./internal/sim -run Schedules -schedules 8000
-	go test -skip 'Schedules' ./internal/sim ./internal/cluster
+	go test ./lab/sim -run Schedules -schedules 8000
+	go test -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
 	go test -race -count=1 -timeout 30m -p 5 $$(go list ./... | grep -Ev '/(sim|torture|audit)$$')
-	go test -count=1 -timeout 30m -parallel 5 ./internal/torture
-	go test -count=1 -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./test/audit
-	go test -C peers -count=1 ./...
+	go test -count=1 -timeout 30m -parallel 5 ./lab/torture
+	go test -count=1 -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./lab/audit
+	go test -C lab/baselines -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
 	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
-	cd peers && go vet ./... && ../.tools/staticcheck ./...
+	cd lab/baselines && go vet ./... && ../../.tools/staticcheck ./...
 
-PEERS := raft postgres plain
+BASELINES := raft postgres plain
 CONTAINERD_LAYERS := 10000 100000 1000000
 
-STANDARD := bin/tidemark bench --layers 20000000 --json
-bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minutes, on a quiet machine)
+STANDARD := bin/tidemark-lab bench --layers 20000000 --json
+bench: lab ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minutes, on a quiet machine)
 	$(STANDARD) --rate 4000 --find-capacity
 	$(STANDARD) --rate 8000 --duration 10m
 	$(STANDARD) --rate 8000 --duration 1m --collector=false
@@ -69,7 +73,7 @@ bench: build ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minu
 	$(STANDARD) purge --rate 4000 --count 1000000
 
 .PHONY: grid
-grid: build ## Hit a loaded cluster with each fault in turn (9 minutes; most faults need root); ARGS="--rest 120 killed" runs a part
+grid: lab ## Hit a loaded cluster with each fault in turn (9 minutes; most faults need root); ARGS="--rest 120 killed" runs a part
 	@(for program in python3 setpriv unshare nsenter mount ip mkfs.ext4 gnuplot; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends python3 util-linux mount iproute2 e2fsprogs gnuplot-nox; } \
 		|| echo "install Python 3.9 or later, util-linux, iproute2, e2fsprogs and gnuplot; what lacks one of them is not run"
@@ -80,9 +84,9 @@ plots: ## Draw docs/results/*.svg from the tables beside them, with gnuplot from
 	@command -v gnuplot >/dev/null || { apt-get update && apt-get install -y --no-install-recommends gnuplot-nox; }
 	cd docs/results && gnuplot plots.gnuplot
 
-bench-peers: build system-packages ## Measure PEERS (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
-	go build -C peers -o ../bin/peers .
-	bin/peers $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(PEERS)
+bench-baselines: lab system-packages ## Measure BASELINES (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
+	go build -C lab/baselines -o ../../bin/baselines .
+	bin/baselines $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(BASELINES)
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
 	@$(MAKE) --no-print-directory --output-sync -j2 model-relink model-others
@@ -90,9 +94,9 @@ model: ## Check the protocol's models exhaustively; V=1 prints the traces, and L
 # A process explores one model at a time, and relink takes as long as all the others.
 .PHONY: model-relink model-others
 model-relink:
-	go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./model $(if $(LARGE),-large)
+	go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./lab/model $(if $(LARGE),-large)
 model-others:
-	go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./model/... $(if $(LARGE),-large)
+	go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./lab/model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, a volume and the Raft engine, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume ./internal/engine/raft
@@ -136,8 +140,8 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 
 SCHEDULES := 1000000
 simulate: ## Simulate a million schedules, and a quarter as many each of link races and forced starts; SCHEDULES=n sets how many
-	go test -v -timeout 0 ./internal/sim -run Schedules -schedules $(SCHEDULES)
-	go test -v -timeout 0 ./internal/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits' -schedules $$(($(SCHEDULES) / 4))
+	go test -v -timeout 0 ./lab/sim -run Schedules -schedules $(SCHEDULES)
+	go test -v -timeout 0 ./lab/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits' -schedules $$(($(SCHEDULES) / 4))
 
 # Twelve shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=
@@ -155,8 +159,8 @@ TORTURE_12 := --lose-majority --nodes 5 --replicas 5
 
 torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10 11 12) ## Break clusters under load for over two hours, and check every promise
 
-torture-%: build
-	bin/tidemark torture --seed $* --duration 10m $(TORTURE_$*)
+torture-%: lab
+	bin/tidemark-lab torture --seed $* --duration 10m $(TORTURE_$*)
 
 AUDIT := -duration 10m -seed 1 -rate 200
 .PHONY: bench-generations volumes
@@ -170,17 +174,17 @@ volumes: ## Compare volumes with byte arrays through 40 long random runs, with d
 
 .PHONY: audit
 audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/audit.md
-	go test -count=1 -timeout 0 -v ./test/audit $(AUDIT)
+	go test -count=1 -timeout 0 -v ./lab/audit $(AUDIT)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
-	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./internal/torture ./internal/torture/systemclock
+	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock
 	go test -tags hardship -count=1 -v -run SlowSystemClock ./test
 
 renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
-	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./internal/torture ./test
+	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./lab/torture ./test
 
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
-	go test -race -count=1 -parallel 2 -timeout 30m -v ./internal/torture
+	go test -race -count=1 -parallel 2 -timeout 30m -v ./lab/torture
 
 console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/
 	@(for program in chromium certutil openssl; do command -v $$program || exit; done) >/dev/null \
@@ -197,7 +201,7 @@ dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, 
 	go test -tags browser -count=1 -run Dashboard ./test
 
 mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
-	go test -v -count=1 -timeout 0 -parallel 4 ./test/mutants -plant
+	go test -v -count=1 -timeout 0 -parallel 4 ./lab/mutants -plant
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference.md
 	cd api && ../.tools/buf generate && ../.tools/buf generate --template buf.doc.yaml

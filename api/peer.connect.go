@@ -37,9 +37,9 @@ const (
 	// PeerServiceAddForwardedProcedure is the fully-qualified name of the PeerService's AddForwarded
 	// RPC.
 	PeerServiceAddForwardedProcedure = "/tidemark.v1.PeerService/AddForwarded"
-	// PeerServiceSettleForwardsProcedure is the fully-qualified name of the PeerService's
-	// SettleForwards RPC.
-	PeerServiceSettleForwardsProcedure = "/tidemark.v1.PeerService/SettleForwards"
+	// PeerServiceExpireForwardsProcedure is the fully-qualified name of the PeerService's
+	// ExpireForwards RPC.
+	PeerServiceExpireForwardsProcedure = "/tidemark.v1.PeerService/ExpireForwards"
 	// PeerServicePinForLinkProcedure is the fully-qualified name of the PeerService's PinForLink RPC.
 	PeerServicePinForLinkProcedure = "/tidemark.v1.PeerService/PinForLink"
 	// PeerServiceReleaseLinkProcedure is the fully-qualified name of the PeerService's ReleaseLink RPC.
@@ -62,17 +62,19 @@ const (
 	// PeerServiceWriteFinalRecordProcedure is the fully-qualified name of the PeerService's
 	// WriteFinalRecord RPC.
 	PeerServiceWriteFinalRecordProcedure = "/tidemark.v1.PeerService/WriteFinalRecord"
-	// PeerServiceSettleShardProcedure is the fully-qualified name of the PeerService's SettleShard RPC.
-	PeerServiceSettleShardProcedure = "/tidemark.v1.PeerService/SettleShard"
-	// PeerServiceRemindProcedure is the fully-qualified name of the PeerService's Remind RPC.
-	PeerServiceRemindProcedure = "/tidemark.v1.PeerService/Remind"
+	// PeerServiceRecoverShardProcedure is the fully-qualified name of the PeerService's RecoverShard
+	// RPC.
+	PeerServiceRecoverShardProcedure = "/tidemark.v1.PeerService/RecoverShard"
+	// PeerServiceResyncProcedure is the fully-qualified name of the PeerService's Resync RPC.
+	PeerServiceResyncProcedure = "/tidemark.v1.PeerService/Resync"
 	// PeerServiceFindLinksProcedure is the fully-qualified name of the PeerService's FindLinks RPC.
 	PeerServiceFindLinksProcedure = "/tidemark.v1.PeerService/FindLinks"
 	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
 	// RPC.
 	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
-	// PeerServiceReadKeepersProcedure is the fully-qualified name of the PeerService's ReadKeepers RPC.
-	PeerServiceReadKeepersProcedure = "/tidemark.v1.PeerService/ReadKeepers"
+	// PeerServiceReadReferencesProcedure is the fully-qualified name of the PeerService's
+	// ReadReferences RPC.
+	PeerServiceReadReferencesProcedure = "/tidemark.v1.PeerService/ReadReferences"
 	// PeerServiceFindHoldsProcedure is the fully-qualified name of the PeerService's FindHolds RPC.
 	PeerServiceFindHoldsProcedure = "/tidemark.v1.PeerService/FindHolds"
 	// PeerServiceReadHoldersProcedure is the fully-qualified name of the PeerService's ReadHolders RPC.
@@ -84,9 +86,9 @@ const (
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
 	PeerServiceLookUpHoldProcedure = "/tidemark.v1.PeerService/LookUpHold"
-	// PeerServiceStampSnapshotProcedure is the fully-qualified name of the PeerService's StampSnapshot
-	// RPC.
-	PeerServiceStampSnapshotProcedure = "/tidemark.v1.PeerService/StampSnapshot"
+	// PeerServicePrepareSnapshotProcedure is the fully-qualified name of the PeerService's
+	// PrepareSnapshot RPC.
+	PeerServicePrepareSnapshotProcedure = "/tidemark.v1.PeerService/PrepareSnapshot"
 	// PeerServiceClearSnapshotProcedure is the fully-qualified name of the PeerService's ClearSnapshot
 	// RPC.
 	PeerServiceClearSnapshotProcedure = "/tidemark.v1.PeerService/ClearSnapshot"
@@ -117,7 +119,7 @@ const (
 // PeerServiceClient is a client for the tidemark.v1.PeerService service.
 type PeerServiceClient interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
-	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
+	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
@@ -127,18 +129,18 @@ type PeerServiceClient interface {
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
-	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
-	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
+	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
+	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
-	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
+	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
-	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
-	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
+	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -167,10 +169,10 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
 			connect.WithClientOptions(opts...),
 		),
-		settleForwards: connect.NewClient[SettleForwardsRequest, SettleForwardsResponse](
+		expireForwards: connect.NewClient[ExpireForwardsRequest, ExpireForwardsResponse](
 			httpClient,
-			baseURL+PeerServiceSettleForwardsProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("SettleForwards")),
+			baseURL+PeerServiceExpireForwardsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ExpireForwards")),
 			connect.WithClientOptions(opts...),
 		),
 		pinForLink: connect.NewClient[PinForLinkRequest, PinResponse](
@@ -227,16 +229,16 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 			connect.WithClientOptions(opts...),
 		),
-		settleShard: connect.NewClient[SettleShardRequest, SettleShardResponse](
+		recoverShard: connect.NewClient[RecoverShardRequest, RecoverShardResponse](
 			httpClient,
-			baseURL+PeerServiceSettleShardProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
+			baseURL+PeerServiceRecoverShardProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("RecoverShard")),
 			connect.WithClientOptions(opts...),
 		),
-		remind: connect.NewClient[RemindRequest, RemindResponse](
+		resync: connect.NewClient[ResyncRequest, ResyncResponse](
 			httpClient,
-			baseURL+PeerServiceRemindProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("Remind")),
+			baseURL+PeerServiceResyncProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("Resync")),
 			connect.WithClientOptions(opts...),
 		),
 		findLinks: connect.NewClient[FindLinksRequest, FindLinksResponse](
@@ -251,10 +253,10 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("DescribeNode")),
 			connect.WithClientOptions(opts...),
 		),
-		readKeepers: connect.NewClient[ReadKeepersRequest, ReadKeepersResponse](
+		readReferences: connect.NewClient[ReadReferencesRequest, ReadReferencesResponse](
 			httpClient,
-			baseURL+PeerServiceReadKeepersProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("ReadKeepers")),
+			baseURL+PeerServiceReadReferencesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadReferences")),
 			connect.WithClientOptions(opts...),
 		),
 		findHolds: connect.NewClient[FindHoldsRequest, FindHoldsResponse](
@@ -287,13 +289,13 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("LookUpHold")),
 			connect.WithClientOptions(opts...),
 		),
-		stampSnapshot: connect.NewClient[Ticket, TicketResponse](
+		prepareSnapshot: connect.NewClient[Intent, IntentResponse](
 			httpClient,
-			baseURL+PeerServiceStampSnapshotProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("StampSnapshot")),
+			baseURL+PeerServicePrepareSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("PrepareSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
-		clearSnapshot: connect.NewClient[Ticket, TicketResponse](
+		clearSnapshot: connect.NewClient[Intent, IntentResponse](
 			httpClient,
 			baseURL+PeerServiceClearSnapshotProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
@@ -359,7 +361,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
 	addForwarded       *connect.Client[AddForwardedRequest, AddLayersResponse]
-	settleForwards     *connect.Client[SettleForwardsRequest, SettleForwardsResponse]
+	expireForwards     *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
 	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink        *connect.Client[ReleaseLinkRequest, ReleaseResponse]
 	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
@@ -369,18 +371,18 @@ type peerServiceClient struct {
 	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
 	getOwnership       *connect.Client[GetOwnershipRequest, Ownership]
 	writeFinalRecord   *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
-	settleShard        *connect.Client[SettleShardRequest, SettleShardResponse]
-	remind             *connect.Client[RemindRequest, RemindResponse]
+	recoverShard       *connect.Client[RecoverShardRequest, RecoverShardResponse]
+	resync             *connect.Client[ResyncRequest, ResyncResponse]
 	findLinks          *connect.Client[FindLinksRequest, FindLinksResponse]
 	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
-	readKeepers        *connect.Client[ReadKeepersRequest, ReadKeepersResponse]
+	readReferences     *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
 	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
 	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge          *connect.Client[LookUpAgeRequest, Snapshot]
 	lookUpHold         *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
-	stampSnapshot      *connect.Client[Ticket, TicketResponse]
-	clearSnapshot      *connect.Client[Ticket, TicketResponse]
+	prepareSnapshot    *connect.Client[Intent, IntentResponse]
+	clearSnapshot      *connect.Client[Intent, IntentResponse]
 	reportUsage        *connect.Client[UsageReport, UsageReply]
 	syncUsage          *connect.Client[SyncUsageRequest, SyncUsageResponse]
 	readRetention      *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
@@ -401,9 +403,9 @@ func (c *peerServiceClient) AddForwarded(ctx context.Context, req *AddForwardedR
 	return nil, err
 }
 
-// SettleForwards calls tidemark.v1.PeerService.SettleForwards.
-func (c *peerServiceClient) SettleForwards(ctx context.Context, req *SettleForwardsRequest) (*SettleForwardsResponse, error) {
-	response, err := c.settleForwards.CallUnary(ctx, connect.NewRequest(req))
+// ExpireForwards calls tidemark.v1.PeerService.ExpireForwards.
+func (c *peerServiceClient) ExpireForwards(ctx context.Context, req *ExpireForwardsRequest) (*ExpireForwardsResponse, error) {
+	response, err := c.expireForwards.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -491,18 +493,18 @@ func (c *peerServiceClient) WriteFinalRecord(ctx context.Context, req *WriteFina
 	return nil, err
 }
 
-// SettleShard calls tidemark.v1.PeerService.SettleShard.
-func (c *peerServiceClient) SettleShard(ctx context.Context, req *SettleShardRequest) (*SettleShardResponse, error) {
-	response, err := c.settleShard.CallUnary(ctx, connect.NewRequest(req))
+// RecoverShard calls tidemark.v1.PeerService.RecoverShard.
+func (c *peerServiceClient) RecoverShard(ctx context.Context, req *RecoverShardRequest) (*RecoverShardResponse, error) {
+	response, err := c.recoverShard.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
 	return nil, err
 }
 
-// Remind calls tidemark.v1.PeerService.Remind.
-func (c *peerServiceClient) Remind(ctx context.Context, req *RemindRequest) (*RemindResponse, error) {
-	response, err := c.remind.CallUnary(ctx, connect.NewRequest(req))
+// Resync calls tidemark.v1.PeerService.Resync.
+func (c *peerServiceClient) Resync(ctx context.Context, req *ResyncRequest) (*ResyncResponse, error) {
+	response, err := c.resync.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -527,9 +529,9 @@ func (c *peerServiceClient) DescribeNode(ctx context.Context, req *DescribeNodeR
 	return nil, err
 }
 
-// ReadKeepers calls tidemark.v1.PeerService.ReadKeepers.
-func (c *peerServiceClient) ReadKeepers(ctx context.Context, req *ReadKeepersRequest) (*ReadKeepersResponse, error) {
-	response, err := c.readKeepers.CallUnary(ctx, connect.NewRequest(req))
+// ReadReferences calls tidemark.v1.PeerService.ReadReferences.
+func (c *peerServiceClient) ReadReferences(ctx context.Context, req *ReadReferencesRequest) (*ReadReferencesResponse, error) {
+	response, err := c.readReferences.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -581,9 +583,9 @@ func (c *peerServiceClient) LookUpHold(ctx context.Context, req *LookUpHoldReque
 	return nil, err
 }
 
-// StampSnapshot calls tidemark.v1.PeerService.StampSnapshot.
-func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
-	response, err := c.stampSnapshot.CallUnary(ctx, connect.NewRequest(req))
+// PrepareSnapshot calls tidemark.v1.PeerService.PrepareSnapshot.
+func (c *peerServiceClient) PrepareSnapshot(ctx context.Context, req *Intent) (*IntentResponse, error) {
+	response, err := c.prepareSnapshot.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -591,7 +593,7 @@ func (c *peerServiceClient) StampSnapshot(ctx context.Context, req *Ticket) (*Ti
 }
 
 // ClearSnapshot calls tidemark.v1.PeerService.ClearSnapshot.
-func (c *peerServiceClient) ClearSnapshot(ctx context.Context, req *Ticket) (*TicketResponse, error) {
+func (c *peerServiceClient) ClearSnapshot(ctx context.Context, req *Intent) (*IntentResponse, error) {
 	response, err := c.clearSnapshot.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -683,7 +685,7 @@ func (c *peerServiceClient) ListShardSnapshots(ctx context.Context, req *ListSha
 // PeerServiceHandler is an implementation of the tidemark.v1.PeerService service.
 type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
-	SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error)
+	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
@@ -693,18 +695,18 @@ type PeerServiceHandler interface {
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
-	SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error)
-	Remind(context.Context, *RemindRequest) (*RemindResponse, error)
+	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
+	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
-	ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error)
+	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
-	StampSnapshot(context.Context, *Ticket) (*TicketResponse, error)
-	ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error)
+	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
+	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -729,10 +731,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("AddForwarded")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceSettleForwardsHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceSettleForwardsProcedure,
-		svc.SettleForwards,
-		connect.WithSchema(peerServiceMethods.ByName("SettleForwards")),
+	peerServiceExpireForwardsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceExpireForwardsProcedure,
+		svc.ExpireForwards,
+		connect.WithSchema(peerServiceMethods.ByName("ExpireForwards")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServicePinForLinkHandler := connect.NewUnaryHandlerSimple(
@@ -789,16 +791,16 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceSettleShardHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceSettleShardProcedure,
-		svc.SettleShard,
-		connect.WithSchema(peerServiceMethods.ByName("SettleShard")),
+	peerServiceRecoverShardHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceRecoverShardProcedure,
+		svc.RecoverShard,
+		connect.WithSchema(peerServiceMethods.ByName("RecoverShard")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceRemindHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceRemindProcedure,
-		svc.Remind,
-		connect.WithSchema(peerServiceMethods.ByName("Remind")),
+	peerServiceResyncHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceResyncProcedure,
+		svc.Resync,
+		connect.WithSchema(peerServiceMethods.ByName("Resync")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceFindLinksHandler := connect.NewUnaryHandlerSimple(
@@ -813,10 +815,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("DescribeNode")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceReadKeepersHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceReadKeepersProcedure,
-		svc.ReadKeepers,
-		connect.WithSchema(peerServiceMethods.ByName("ReadKeepers")),
+	peerServiceReadReferencesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadReferencesProcedure,
+		svc.ReadReferences,
+		connect.WithSchema(peerServiceMethods.ByName("ReadReferences")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceFindHoldsHandler := connect.NewUnaryHandlerSimple(
@@ -849,10 +851,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("LookUpHold")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceStampSnapshotHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceStampSnapshotProcedure,
-		svc.StampSnapshot,
-		connect.WithSchema(peerServiceMethods.ByName("StampSnapshot")),
+	peerServicePrepareSnapshotHandler := connect.NewUnaryHandlerSimple(
+		PeerServicePrepareSnapshotProcedure,
+		svc.PrepareSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("PrepareSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceClearSnapshotHandler := connect.NewUnaryHandlerSimple(
@@ -919,8 +921,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case PeerServiceAddForwardedProcedure:
 			peerServiceAddForwardedHandler.ServeHTTP(w, r)
-		case PeerServiceSettleForwardsProcedure:
-			peerServiceSettleForwardsHandler.ServeHTTP(w, r)
+		case PeerServiceExpireForwardsProcedure:
+			peerServiceExpireForwardsHandler.ServeHTTP(w, r)
 		case PeerServicePinForLinkProcedure:
 			peerServicePinForLinkHandler.ServeHTTP(w, r)
 		case PeerServiceReleaseLinkProcedure:
@@ -939,16 +941,16 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceGetOwnershipHandler.ServeHTTP(w, r)
 		case PeerServiceWriteFinalRecordProcedure:
 			peerServiceWriteFinalRecordHandler.ServeHTTP(w, r)
-		case PeerServiceSettleShardProcedure:
-			peerServiceSettleShardHandler.ServeHTTP(w, r)
-		case PeerServiceRemindProcedure:
-			peerServiceRemindHandler.ServeHTTP(w, r)
+		case PeerServiceRecoverShardProcedure:
+			peerServiceRecoverShardHandler.ServeHTTP(w, r)
+		case PeerServiceResyncProcedure:
+			peerServiceResyncHandler.ServeHTTP(w, r)
 		case PeerServiceFindLinksProcedure:
 			peerServiceFindLinksHandler.ServeHTTP(w, r)
 		case PeerServiceDescribeNodeProcedure:
 			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
-		case PeerServiceReadKeepersProcedure:
-			peerServiceReadKeepersHandler.ServeHTTP(w, r)
+		case PeerServiceReadReferencesProcedure:
+			peerServiceReadReferencesHandler.ServeHTTP(w, r)
 		case PeerServiceFindHoldsProcedure:
 			peerServiceFindHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceReadHoldersProcedure:
@@ -959,8 +961,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
 			peerServiceLookUpHoldHandler.ServeHTTP(w, r)
-		case PeerServiceStampSnapshotProcedure:
-			peerServiceStampSnapshotHandler.ServeHTTP(w, r)
+		case PeerServicePrepareSnapshotProcedure:
+			peerServicePrepareSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
 			peerServiceClearSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceReportUsageProcedure:
@@ -994,8 +996,8 @@ func (UnimplementedPeerServiceHandler) AddForwarded(context.Context, *AddForward
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.AddForwarded is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) SettleForwards(context.Context, *SettleForwardsRequest) (*SettleForwardsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SettleForwards is not implemented"))
+func (UnimplementedPeerServiceHandler) ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ExpireForwards is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error) {
@@ -1034,12 +1036,12 @@ func (UnimplementedPeerServiceHandler) WriteFinalRecord(context.Context, *WriteF
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.WriteFinalRecord is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) SettleShard(context.Context, *SettleShardRequest) (*SettleShardResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SettleShard is not implemented"))
+func (UnimplementedPeerServiceHandler) RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RecoverShard is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) Remind(context.Context, *RemindRequest) (*RemindResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.Remind is not implemented"))
+func (UnimplementedPeerServiceHandler) Resync(context.Context, *ResyncRequest) (*ResyncResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.Resync is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error) {
@@ -1050,8 +1052,8 @@ func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNo
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DescribeNode is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) ReadKeepers(context.Context, *ReadKeepersRequest) (*ReadKeepersResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadKeepers is not implemented"))
+func (UnimplementedPeerServiceHandler) ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadReferences is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error) {
@@ -1074,11 +1076,11 @@ func (UnimplementedPeerServiceHandler) LookUpHold(context.Context, *LookUpHoldRe
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpHold is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) StampSnapshot(context.Context, *Ticket) (*TicketResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.StampSnapshot is not implemented"))
+func (UnimplementedPeerServiceHandler) PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.PrepareSnapshot is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) ClearSnapshot(context.Context, *Ticket) (*TicketResponse, error) {
+func (UnimplementedPeerServiceHandler) ClearSnapshot(context.Context, *Intent) (*IntentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ClearSnapshot is not implemented"))
 }
 

@@ -277,7 +277,7 @@ func (x *LookUpHoldResponse) GetHasLayer() bool {
 }
 
 // Which of these forwarded tokens have no record on the shard, and can never get one?
-type SettleForwardsRequest struct {
+type ExpireForwardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Tokens        [][]byte               `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -285,20 +285,20 @@ type SettleForwardsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleForwardsRequest) Reset() {
-	*x = SettleForwardsRequest{}
+func (x *ExpireForwardsRequest) Reset() {
+	*x = ExpireForwardsRequest{}
 	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleForwardsRequest) String() string {
+func (x *ExpireForwardsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleForwardsRequest) ProtoMessage() {}
+func (*ExpireForwardsRequest) ProtoMessage() {}
 
-func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
+func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -310,46 +310,46 @@ func (x *SettleForwardsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleForwardsRequest.ProtoReflect.Descriptor instead.
-func (*SettleForwardsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExpireForwardsRequest.ProtoReflect.Descriptor instead.
+func (*ExpireForwardsRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SettleForwardsRequest) GetShard() uint32 {
+func (x *ExpireForwardsRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *SettleForwardsRequest) GetTokens() [][]byte {
+func (x *ExpireForwardsRequest) GetTokens() [][]byte {
 	if x != nil {
 		return x.Tokens
 	}
 	return nil
 }
 
-type SettleForwardsResponse struct {
+type ExpireForwardsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settled       [][]byte               `protobuf:"bytes,1,rep,name=settled,proto3" json:"settled,omitempty"`
+	Expired       [][]byte               `protobuf:"bytes,1,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleForwardsResponse) Reset() {
-	*x = SettleForwardsResponse{}
+func (x *ExpireForwardsResponse) Reset() {
+	*x = ExpireForwardsResponse{}
 	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleForwardsResponse) String() string {
+func (x *ExpireForwardsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleForwardsResponse) ProtoMessage() {}
+func (*ExpireForwardsResponse) ProtoMessage() {}
 
-func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
+func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -361,14 +361,14 @@ func (x *SettleForwardsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleForwardsResponse.ProtoReflect.Descriptor instead.
-func (*SettleForwardsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExpireForwardsResponse.ProtoReflect.Descriptor instead.
+func (*ExpireForwardsResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SettleForwardsResponse) GetSettled() [][]byte {
+func (x *ExpireForwardsResponse) GetExpired() [][]byte {
 	if x != nil {
-		return x.Settled
+		return x.Expired
 	}
 	return nil
 }
@@ -1139,31 +1139,31 @@ func (x *ListHostsResponse) GetMore() bool {
 
 // A step of Settle. It is not for admins, because finishing too soon lets a layer be deleted early.
 // With neither step, it only asks.
-type SettleShardRequest struct {
+type RecoverShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Mend          bool                   `protobuf:"varint,3,opt,name=mend,proto3" json:"mend,omitempty"`                                             // one page of a pass
+	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                                         // one page of a pass
 	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                                              // the last page's `next`
-	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"`                     // lets the shard grant, if it has this stamp
+	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"`                     // lets the shard grant, if it has this version
 	RepeatPinsOn  *uint32                `protobuf:"varint,6,opt,name=repeat_pins_on,json=repeatPinsOn,proto3,oneof" json:"repeat_pins_on,omitempty"` // one page of the live links whose parents are on that shard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleShardRequest) Reset() {
-	*x = SettleShardRequest{}
+func (x *RecoverShardRequest) Reset() {
+	*x = RecoverShardRequest{}
 	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleShardRequest) String() string {
+func (x *RecoverShardRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleShardRequest) ProtoMessage() {}
+func (*RecoverShardRequest) ProtoMessage() {}
 
-func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
+func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1175,74 +1175,74 @@ func (x *SettleShardRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleShardRequest.ProtoReflect.Descriptor instead.
-func (*SettleShardRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
+func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *SettleShardRequest) GetShard() uint32 {
+func (x *RecoverShardRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *SettleShardRequest) GetMend() bool {
+func (x *RecoverShardRequest) GetRepair() bool {
 	if x != nil {
-		return x.Mend
+		return x.Repair
 	}
 	return false
 }
 
-func (x *SettleShardRequest) GetFrom() []byte {
+func (x *RecoverShardRequest) GetFrom() []byte {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *SettleShardRequest) GetFinishAt() uint64 {
+func (x *RecoverShardRequest) GetFinishAt() uint64 {
 	if x != nil {
 		return x.FinishAt
 	}
 	return 0
 }
 
-func (x *SettleShardRequest) GetRepeatPinsOn() uint32 {
+func (x *RecoverShardRequest) GetRepeatPinsOn() uint32 {
 	if x != nil && x.RepeatPinsOn != nil {
 		return *x.RepeatPinsOn
 	}
 	return 0
 }
 
-type SettleShardResponse struct {
+type RecoverShardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unsettled     bool                   `protobuf:"varint,1,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
 	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
 	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
-	Stamp         uint64                 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`                       // new after each change, and not 0 after a pass
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // new after each change, and not 0 after a pass
 	Broken        []*Link                `protobuf:"bytes,51,rep,name=broken,proto3" json:"broken,omitempty"`                     // the links of that page whose parents are not whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SettleShardResponse) Reset() {
-	*x = SettleShardResponse{}
+func (x *RecoverShardResponse) Reset() {
+	*x = RecoverShardResponse{}
 	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SettleShardResponse) String() string {
+func (x *RecoverShardResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SettleShardResponse) ProtoMessage() {}
+func (*RecoverShardResponse) ProtoMessage() {}
 
-func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
+func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1254,61 +1254,61 @@ func (x *SettleShardResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SettleShardResponse.ProtoReflect.Descriptor instead.
-func (*SettleShardResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
+func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *SettleShardResponse) GetUnsettled() bool {
+func (x *RecoverShardResponse) GetRecovering() bool {
 	if x != nil {
-		return x.Unsettled
+		return x.Recovering
 	}
 	return false
 }
 
-func (x *SettleShardResponse) GetShards() uint32 {
+func (x *RecoverShardResponse) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetDropped() *Dropped {
+func (x *RecoverShardResponse) GetDropped() *Dropped {
 	if x != nil {
 		return x.Dropped
 	}
 	return nil
 }
 
-func (x *SettleShardResponse) GetNext() []byte {
+func (x *RecoverShardResponse) GetNext() []byte {
 	if x != nil {
 		return x.Next
 	}
 	return nil
 }
 
-func (x *SettleShardResponse) GetUnderWay() bool {
+func (x *RecoverShardResponse) GetUnderWay() bool {
 	if x != nil {
 		return x.UnderWay
 	}
 	return false
 }
 
-func (x *SettleShardResponse) GetMissing() int64 {
+func (x *RecoverShardResponse) GetMissing() int64 {
 	if x != nil {
 		return x.Missing
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetStamp() uint64 {
+func (x *RecoverShardResponse) GetVersion() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Version
 	}
 	return 0
 }
 
-func (x *SettleShardResponse) GetBroken() []*Link {
+func (x *RecoverShardResponse) GetBroken() []*Link {
 	if x != nil {
 		return x.Broken
 	}
@@ -1377,32 +1377,32 @@ func (x *Link) GetParentSerial() uint64 {
 }
 
 // What the caller counts on this shard for, and either of them may have lost.
-type RemindRequest struct {
+type ResyncRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`         // to pin again
-	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to stamp again
-	Ticket        uint64                 `protobuf:"varint,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to prepare again
+	Intent        uint64                 `protobuf:"varint,4,opt,name=intent,proto3" json:"intent,omitempty"`
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
 	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"` // that have holds; only for shard 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RemindRequest) Reset() {
-	*x = RemindRequest{}
+func (x *ResyncRequest) Reset() {
+	*x = ResyncRequest{}
 	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RemindRequest) String() string {
+func (x *ResyncRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RemindRequest) ProtoMessage() {}
+func (*ResyncRequest) ProtoMessage() {}
 
-func (x *RemindRequest) ProtoReflect() protoreflect.Message {
+func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1414,54 +1414,54 @@ func (x *RemindRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RemindRequest.ProtoReflect.Descriptor instead.
-func (*RemindRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
+func (*ResyncRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *RemindRequest) GetShard() uint32 {
+func (x *ResyncRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *RemindRequest) GetLinks() []*Link {
+func (x *ResyncRequest) GetLinks() []*Link {
 	if x != nil {
 		return x.Links
 	}
 	return nil
 }
 
-func (x *RemindRequest) GetNamed() []uint64 {
+func (x *ResyncRequest) GetNamed() []uint64 {
 	if x != nil {
 		return x.Named
 	}
 	return nil
 }
 
-func (x *RemindRequest) GetTicket() uint64 {
+func (x *ResyncRequest) GetIntent() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Intent
 	}
 	return 0
 }
 
-func (x *RemindRequest) GetFenced() []uint32 {
+func (x *ResyncRequest) GetFenced() []uint32 {
 	if x != nil {
 		return x.Fenced
 	}
 	return nil
 }
 
-func (x *RemindRequest) GetHolders() []uint32 {
+func (x *ResyncRequest) GetHolders() []uint32 {
 	if x != nil {
 		return x.Holders
 	}
 	return nil
 }
 
-type RemindResponse struct {
+type ResyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`     // these tokens can get no hold
 	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`     // these parents are gone, or their chains have a missing layer
@@ -1470,20 +1470,20 @@ type RemindResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RemindResponse) Reset() {
-	*x = RemindResponse{}
+func (x *ResyncResponse) Reset() {
+	*x = ResyncResponse{}
 	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RemindResponse) String() string {
+func (x *ResyncResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RemindResponse) ProtoMessage() {}
+func (*ResyncResponse) ProtoMessage() {}
 
-func (x *RemindResponse) ProtoReflect() protoreflect.Message {
+func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1495,26 +1495,26 @@ func (x *RemindResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RemindResponse.ProtoReflect.Descriptor instead.
-func (*RemindResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
+func (*ResyncResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *RemindResponse) GetUnheld() []*Link {
+func (x *ResyncResponse) GetUnheld() []*Link {
 	if x != nil {
 		return x.Unheld
 	}
 	return nil
 }
 
-func (x *RemindResponse) GetBroken() []*Link {
+func (x *ResyncResponse) GetBroken() []*Link {
 	if x != nil {
 		return x.Broken
 	}
 	return nil
 }
 
-func (x *RemindResponse) GetGone() []uint64 {
+func (x *ResyncResponse) GetGone() []uint64 {
 	if x != nil {
 		return x.Gone
 	}
@@ -1527,7 +1527,7 @@ type FindLinksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	Ticket        *RecordTicket          `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // from the last call with these links
+	Challenge     *RecordChallenge       `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"` // from the last call with these links
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,17 +1576,17 @@ func (x *FindLinksRequest) GetLinks() []*Link {
 	return nil
 }
 
-func (x *FindLinksRequest) GetTicket() *RecordTicket {
+func (x *FindLinksRequest) GetChallenge() *RecordChallenge {
 	if x != nil {
-		return x.Ticket
+		return x.Challenge
 	}
 	return nil
 }
 
 type FindLinksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"` // one for each, with a token of zeros if there is none
-	Ticket        *RecordTicket          `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`   // in place of an answer: ask again soon, with this
+	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"`     // one for each, with a token of zeros if there is none
+	Challenge     *RecordChallenge       `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"` // in place of an answer: ask again soon, with this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,15 +1628,15 @@ func (x *FindLinksResponse) GetPresent() []*Link {
 	return nil
 }
 
-func (x *FindLinksResponse) GetTicket() *RecordTicket {
+func (x *FindLinksResponse) GetChallenge() *RecordChallenge {
 	if x != nil {
-		return x.Ticket
+		return x.Challenge
 	}
 	return nil
 }
 
 // It stands for any write of the record that one epoch prepares from now on.
-type RecordTicket struct {
+type RecordChallenge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         string                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Place         uint64                 `protobuf:"varint,2,opt,name=place,proto3" json:"place,omitempty"`
@@ -1644,20 +1644,20 @@ type RecordTicket struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecordTicket) Reset() {
-	*x = RecordTicket{}
+func (x *RecordChallenge) Reset() {
+	*x = RecordChallenge{}
 	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecordTicket) String() string {
+func (x *RecordChallenge) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecordTicket) ProtoMessage() {}
+func (*RecordChallenge) ProtoMessage() {}
 
-func (x *RecordTicket) ProtoReflect() protoreflect.Message {
+func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1669,19 +1669,19 @@ func (x *RecordTicket) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecordTicket.ProtoReflect.Descriptor instead.
-func (*RecordTicket) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
+func (*RecordChallenge) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *RecordTicket) GetEpoch() string {
+func (x *RecordChallenge) GetEpoch() string {
 	if x != nil {
 		return x.Epoch
 	}
 	return ""
 }
 
-func (x *RecordTicket) GetPlace() uint64 {
+func (x *RecordChallenge) GetPlace() uint64 {
 	if x != nil {
 		return x.Place
 	}
@@ -1726,7 +1726,7 @@ func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
 }
 
 // For a layer of another shard, it reads this shard's link to it.
-type ReadKeepersRequest struct {
+type ReadReferencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Layers        []string               `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
@@ -1734,20 +1734,20 @@ type ReadKeepersRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadKeepersRequest) Reset() {
-	*x = ReadKeepersRequest{}
+func (x *ReadReferencesRequest) Reset() {
+	*x = ReadReferencesRequest{}
 	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadKeepersRequest) String() string {
+func (x *ReadReferencesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadKeepersRequest) ProtoMessage() {}
+func (*ReadReferencesRequest) ProtoMessage() {}
 
-func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
+func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1759,46 +1759,46 @@ func (x *ReadKeepersRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadKeepersRequest.ProtoReflect.Descriptor instead.
-func (*ReadKeepersRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
+func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *ReadKeepersRequest) GetShard() uint32 {
+func (x *ReadReferencesRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ReadKeepersRequest) GetLayers() []string {
+func (x *ReadReferencesRequest) GetLayers() []string {
 	if x != nil {
 		return x.Layers
 	}
 	return nil
 }
 
-type ReadKeepersResponse struct {
+type ReadReferencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keepers       []*Keepers             `protobuf:"bytes,1,rep,name=keepers,proto3" json:"keepers,omitempty"` // one for each layer
+	References    []*References          `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"` // one for each layer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadKeepersResponse) Reset() {
-	*x = ReadKeepersResponse{}
+func (x *ReadReferencesResponse) Reset() {
+	*x = ReadReferencesResponse{}
 	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadKeepersResponse) String() string {
+func (x *ReadReferencesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadKeepersResponse) ProtoMessage() {}
+func (*ReadReferencesResponse) ProtoMessage() {}
 
-func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
+func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1810,19 +1810,19 @@ func (x *ReadKeepersResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadKeepersResponse.ProtoReflect.Descriptor instead.
-func (*ReadKeepersResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
+func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *ReadKeepersResponse) GetKeepers() []*Keepers {
+func (x *ReadReferencesResponse) GetReferences() []*References {
 	if x != nil {
-		return x.Keepers
+		return x.References
 	}
 	return nil
 }
 
-type Keepers struct {
+type References struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Relative      *Relative              `protobuf:"bytes,1,opt,name=relative,proto3" json:"relative,omitempty"` // without holds; its layer is absent for a link, and if there is no row
 	Children      []string               `protobuf:"bytes,2,rep,name=children,proto3" json:"children,omitempty"`
@@ -1832,20 +1832,20 @@ type Keepers struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Keepers) Reset() {
-	*x = Keepers{}
+func (x *References) Reset() {
+	*x = References{}
 	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Keepers) String() string {
+func (x *References) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Keepers) ProtoMessage() {}
+func (*References) ProtoMessage() {}
 
-func (x *Keepers) ProtoReflect() protoreflect.Message {
+func (x *References) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1857,33 +1857,33 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
-func (*Keepers) Descriptor() ([]byte, []int) {
+// Deprecated: Use References.ProtoReflect.Descriptor instead.
+func (*References) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
-func (x *Keepers) GetRelative() *Relative {
+func (x *References) GetRelative() *Relative {
 	if x != nil {
 		return x.Relative
 	}
 	return nil
 }
 
-func (x *Keepers) GetChildren() []string {
+func (x *References) GetChildren() []string {
 	if x != nil {
 		return x.Children
 	}
 	return nil
 }
 
-func (x *Keepers) GetHolds() []uint64 {
+func (x *References) GetHolds() []uint64 {
 	if x != nil {
 		return x.Holds
 	}
 	return nil
 }
 
-func (x *Keepers) GetLinks() []uint32 {
+func (x *References) GetLinks() []uint32 {
 	if x != nil {
 		return x.Links
 	}
@@ -2144,28 +2144,28 @@ func (x *WeighHoldersRequest) GetNumbers() []uint32 {
 }
 
 // The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/names/names.go.
-type Ticket struct {
+type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Intent        uint64                 `protobuf:"varint,2,opt,name=intent,proto3" json:"intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Ticket) Reset() {
-	*x = Ticket{}
+func (x *Intent) Reset() {
+	*x = Intent{}
 	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ticket) String() string {
+func (x *Intent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ticket) ProtoMessage() {}
+func (*Intent) ProtoMessage() {}
 
-func (x *Ticket) ProtoReflect() protoreflect.Message {
+func (x *Intent) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2177,45 +2177,45 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
-func (*Ticket) Descriptor() ([]byte, []int) {
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *Ticket) GetSnapshot() string {
+func (x *Intent) GetSnapshot() string {
 	if x != nil {
 		return x.Snapshot
 	}
 	return ""
 }
 
-func (x *Ticket) GetTicket() uint64 {
+func (x *Intent) GetIntent() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Intent
 	}
 	return 0
 }
 
-type TicketResponse struct {
+type IntentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TicketResponse) Reset() {
-	*x = TicketResponse{}
+func (x *IntentResponse) Reset() {
+	*x = IntentResponse{}
 	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TicketResponse) String() string {
+func (x *IntentResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TicketResponse) ProtoMessage() {}
+func (*IntentResponse) ProtoMessage() {}
 
-func (x *TicketResponse) ProtoReflect() protoreflect.Message {
+func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2227,8 +2227,8 @@ func (x *TicketResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TicketResponse.ProtoReflect.Descriptor instead.
-func (*TicketResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
+func (*IntentResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
@@ -3213,7 +3213,7 @@ func (x *DeleteDueResponse) GetDeleted() int64 {
 
 type ClearSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tickets       []*Ticket              `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Intents       []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3248,16 +3248,16 @@ func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
-func (x *ClearSnapshotsRequest) GetTickets() []*Ticket {
+func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
 	if x != nil {
-		return x.Tickets
+		return x.Intents
 	}
 	return nil
 }
 
 type ClearSnapshotsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Named         []bool                 `protobuf:"varint,1,rep,packed,name=named,proto3" json:"named,omitempty"` // one for each ticket
+	Named         []bool                 `protobuf:"varint,1,rep,packed,name=named,proto3" json:"named,omitempty"` // one for each intent
 	Paused        string                 `protobuf:"bytes,2,opt,name=paused,proto3" json:"paused,omitempty"`       // as in ReadRetentionResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3443,11 +3443,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x1b\n" +
 	"\thas_layer\x18\x03 \x01(\bR\bhasLayer\"E\n" +
-	"\x15SettleForwardsRequest\x12\x14\n" +
+	"\x15ExpireForwardsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
-	"\x16SettleForwardsResponse\x12\x18\n" +
-	"\asettled\x18\x01 \x03(\fR\asettled\"\\\n" +
+	"\x16ExpireForwardsResponse\x12\x18\n" +
+	"\aexpired\x18\x01 \x03(\fR\aexpired\"\\\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1b\n" +
@@ -3490,56 +3490,61 @@ const file_peer_proto_rawDesc = "" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xb3\x01\n" +
-	"\x12SettleShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04mend\x18\x03 \x01(\bR\x04mend\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb8\x01\n" +
+	"\x13RecoverShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
 	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12)\n" +
 	"\x0erepeat_pins_on\x18\x06 \x01(\rH\x00R\frepeatPinsOn\x88\x01\x01B\x11\n" +
-	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\x93\x02\n" +
-	"\x13SettleShardResponse\x12\x1c\n" +
-	"\tunsettled\x18\x01 \x01(\bR\tunsettled\x12\x16\n" +
+	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\x9a\x02\n" +
+	"\x14RecoverShardResponse\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x01 \x01(\bR\n" +
+	"recovering\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
 	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
-	"\amissing\x18\t \x01(\x03R\amissing\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x04R\x05stamp\x12)\n" +
+	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12)\n" +
 	"\x06broken\x183 \x03(\v2\x11.tidemark.v1.LinkR\x06brokenJ\x04\b\x03\x10\x04J\x04\b\n" +
 	"\x10\v\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
 	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xae\x01\n" +
-	"\rRemindRequest\x12\x14\n" +
+	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06intent\x18\x04 \x01(\x04R\x06intent\x12\x16\n" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
 	"\aholders\x18\x06 \x03(\rR\aholders\"z\n" +
-	"\x0eRemindResponse\x12)\n" +
+	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\"\x84\x01\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x121\n" +
-	"\x06ticket\x18\x03 \x01(\v2\x19.tidemark.v1.RecordTicketR\x06ticket\"s\n" +
+	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
+	"\tchallenge\x18\x03 \x01(\v2\x1c.tidemark.v1.RecordChallengeR\tchallenge\"|\n" +
 	"\x11FindLinksResponse\x12+\n" +
-	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\x121\n" +
-	"\x06ticket\x18\x02 \x01(\v2\x19.tidemark.v1.RecordTicketR\x06ticket\":\n" +
-	"\fRecordTicket\x12\x14\n" +
+	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\x12:\n" +
+	"\tchallenge\x18\x02 \x01(\v2\x1c.tidemark.v1.RecordChallengeR\tchallenge\"=\n" +
+	"\x0fRecordChallenge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\"\x15\n" +
-	"\x13DescribeNodeRequest\"B\n" +
-	"\x12ReadKeepersRequest\x12\x14\n" +
+	"\x13DescribeNodeRequest\"E\n" +
+	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06layers\x18\x02 \x03(\tR\x06layers\"E\n" +
-	"\x13ReadKeepersResponse\x12.\n" +
-	"\akeepers\x18\x01 \x03(\v2\x14.tidemark.v1.KeepersR\akeepers\"\x84\x01\n" +
-	"\aKeepers\x121\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\"Q\n" +
+	"\x16ReadReferencesResponse\x127\n" +
+	"\n" +
+	"references\x18\x01 \x03(\v2\x17.tidemark.v1.ReferencesR\n" +
+	"references\"\x87\x01\n" +
+	"\n" +
+	"References\x121\n" +
 	"\brelative\x18\x01 \x01(\v2\x15.tidemark.v1.RelativeR\brelative\x12\x1a\n" +
 	"\bchildren\x18\x02 \x03(\tR\bchildren\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12\x14\n" +
@@ -3561,10 +3566,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x13WeighHoldersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\rR\anumbers\"<\n" +
-	"\x06Ticket\x12\x1a\n" +
+	"\x06Intent\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x10\n" +
-	"\x0eTicketResponse\"\xf2\x01\n" +
+	"\x06intent\x18\x02 \x01(\x04R\x06intent\"\x10\n" +
+	"\x0eIntentResponse\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3633,7 +3638,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x11DeleteDueResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\x03R\adeleted\"F\n" +
 	"\x15ClearSnapshotsRequest\x12-\n" +
-	"\atickets\x18\x01 \x03(\v2\x13.tidemark.v1.TicketR\atickets\"F\n" +
+	"\aintents\x18\x01 \x03(\v2\x13.tidemark.v1.IntentR\aintents\"F\n" +
 	"\x16ClearSnapshotsResponse\x12\x14\n" +
 	"\x05named\x18\x01 \x03(\bR\x05named\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
@@ -3643,10 +3648,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xeb\x13\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xf9\x13\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
-	"\x0eSettleForwards\x12\".tidemark.v1.SettleForwardsRequest\x1a#.tidemark.v1.SettleForwardsResponse\x12F\n" +
+	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12L\n" +
 	"\vReleaseLink\x12\x1f.tidemark.v1.ReleaseLinkRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
@@ -3656,20 +3661,20 @@ const file_peer_proto_rawDesc = "" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
 	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12H\n" +
 	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
-	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12P\n" +
-	"\vSettleShard\x12\x1f.tidemark.v1.SettleShardRequest\x1a .tidemark.v1.SettleShardResponse\x12A\n" +
-	"\x06Remind\x12\x1a.tidemark.v1.RemindRequest\x1a\x1b.tidemark.v1.RemindResponse\x12J\n" +
+	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12S\n" +
+	"\fRecoverShard\x12 .tidemark.v1.RecoverShardRequest\x1a!.tidemark.v1.RecoverShardResponse\x12A\n" +
+	"\x06Resync\x12\x1a.tidemark.v1.ResyncRequest\x1a\x1b.tidemark.v1.ResyncResponse\x12J\n" +
 	"\tFindLinks\x12\x1d.tidemark.v1.FindLinksRequest\x1a\x1e.tidemark.v1.FindLinksResponse\x12I\n" +
-	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12P\n" +
-	"\vReadKeepers\x12\x1f.tidemark.v1.ReadKeepersRequest\x1a .tidemark.v1.ReadKeepersResponse\x12J\n" +
+	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12Y\n" +
+	"\x0eReadReferences\x12\".tidemark.v1.ReadReferencesRequest\x1a#.tidemark.v1.ReadReferencesResponse\x12J\n" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
 	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
 	"\n" +
-	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12A\n" +
-	"\rStampSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12A\n" +
-	"\rClearSnapshot\x12\x13.tidemark.v1.Ticket\x1a\x1b.tidemark.v1.TicketResponse\x12@\n" +
+	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
+	"\x0fPrepareSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12A\n" +
+	"\rClearSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12@\n" +
 	"\vReportUsage\x12\x18.tidemark.v1.UsageReport\x1a\x17.tidemark.v1.UsageReply\x12J\n" +
 	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
 	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
@@ -3698,8 +3703,8 @@ var file_peer_proto_goTypes = []any{
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
 	(*LookUpHoldRequest)(nil),         // 2: tidemark.v1.LookUpHoldRequest
 	(*LookUpHoldResponse)(nil),        // 3: tidemark.v1.LookUpHoldResponse
-	(*SettleForwardsRequest)(nil),     // 4: tidemark.v1.SettleForwardsRequest
-	(*SettleForwardsResponse)(nil),    // 5: tidemark.v1.SettleForwardsResponse
+	(*ExpireForwardsRequest)(nil),     // 4: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),    // 5: tidemark.v1.ExpireForwardsResponse
 	(*PinForLinkRequest)(nil),         // 6: tidemark.v1.PinForLinkRequest
 	(*ReleaseLinkRequest)(nil),        // 7: tidemark.v1.ReleaseLinkRequest
 	(*GetOwnershipRequest)(nil),       // 8: tidemark.v1.GetOwnershipRequest
@@ -3715,25 +3720,25 @@ var file_peer_proto_goTypes = []any{
 	(*RefuseHolderResponse)(nil),      // 18: tidemark.v1.RefuseHolderResponse
 	(*ListHostsRequest)(nil),          // 19: tidemark.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),         // 20: tidemark.v1.ListHostsResponse
-	(*SettleShardRequest)(nil),        // 21: tidemark.v1.SettleShardRequest
-	(*SettleShardResponse)(nil),       // 22: tidemark.v1.SettleShardResponse
+	(*RecoverShardRequest)(nil),       // 21: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),      // 22: tidemark.v1.RecoverShardResponse
 	(*Link)(nil),                      // 23: tidemark.v1.Link
-	(*RemindRequest)(nil),             // 24: tidemark.v1.RemindRequest
-	(*RemindResponse)(nil),            // 25: tidemark.v1.RemindResponse
+	(*ResyncRequest)(nil),             // 24: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),            // 25: tidemark.v1.ResyncResponse
 	(*FindLinksRequest)(nil),          // 26: tidemark.v1.FindLinksRequest
 	(*FindLinksResponse)(nil),         // 27: tidemark.v1.FindLinksResponse
-	(*RecordTicket)(nil),              // 28: tidemark.v1.RecordTicket
+	(*RecordChallenge)(nil),           // 28: tidemark.v1.RecordChallenge
 	(*DescribeNodeRequest)(nil),       // 29: tidemark.v1.DescribeNodeRequest
-	(*ReadKeepersRequest)(nil),        // 30: tidemark.v1.ReadKeepersRequest
-	(*ReadKeepersResponse)(nil),       // 31: tidemark.v1.ReadKeepersResponse
-	(*Keepers)(nil),                   // 32: tidemark.v1.Keepers
+	(*ReadReferencesRequest)(nil),     // 30: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),    // 31: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                // 32: tidemark.v1.References
 	(*FindHoldsRequest)(nil),          // 33: tidemark.v1.FindHoldsRequest
 	(*FindHoldsResponse)(nil),         // 34: tidemark.v1.FindHoldsResponse
 	(*ReadHoldersRequest)(nil),        // 35: tidemark.v1.ReadHoldersRequest
 	(*ReadHoldersResponse)(nil),       // 36: tidemark.v1.ReadHoldersResponse
 	(*WeighHoldersRequest)(nil),       // 37: tidemark.v1.WeighHoldersRequest
-	(*Ticket)(nil),                    // 38: tidemark.v1.Ticket
-	(*TicketResponse)(nil),            // 39: tidemark.v1.TicketResponse
+	(*Intent)(nil),                    // 38: tidemark.v1.Intent
+	(*IntentResponse)(nil),            // 39: tidemark.v1.IntentResponse
 	(*UsageReport)(nil),               // 40: tidemark.v1.UsageReport
 	(*AccountReport)(nil),             // 41: tidemark.v1.AccountReport
 	(*UsageWant)(nil),                 // 42: tidemark.v1.UsageWant
@@ -3781,17 +3786,17 @@ var file_peer_proto_depIdxs = []int32{
 	63, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	63, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	13, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	64, // 4: tidemark.v1.SettleShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	23, // 5: tidemark.v1.SettleShardResponse.broken:type_name -> tidemark.v1.Link
-	23, // 6: tidemark.v1.RemindRequest.links:type_name -> tidemark.v1.Link
-	23, // 7: tidemark.v1.RemindResponse.unheld:type_name -> tidemark.v1.Link
-	23, // 8: tidemark.v1.RemindResponse.broken:type_name -> tidemark.v1.Link
+	64, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	23, // 5: tidemark.v1.RecoverShardResponse.broken:type_name -> tidemark.v1.Link
+	23, // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	23, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	23, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
 	23, // 9: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	28, // 10: tidemark.v1.FindLinksRequest.ticket:type_name -> tidemark.v1.RecordTicket
+	28, // 10: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
 	23, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	28, // 12: tidemark.v1.FindLinksResponse.ticket:type_name -> tidemark.v1.RecordTicket
-	32, // 13: tidemark.v1.ReadKeepersResponse.keepers:type_name -> tidemark.v1.Keepers
-	65, // 14: tidemark.v1.Keepers.relative:type_name -> tidemark.v1.Relative
+	28, // 12: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	32, // 13: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	65, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
 	66, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	61, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	41, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
@@ -3802,12 +3807,12 @@ var file_peer_proto_depIdxs = []int32{
 	46, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
 	67, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
 	68, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	38, // 25: tidemark.v1.ClearSnapshotsRequest.tickets:type_name -> tidemark.v1.Ticket
+	38, // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
 	69, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
 	70, // 27: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
 	71, // 28: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	0,  // 29: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	4,  // 30: tidemark.v1.PeerService.SettleForwards:input_type -> tidemark.v1.SettleForwardsRequest
+	4,  // 30: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	6,  // 31: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
 	7,  // 32: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
 	11, // 33: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
@@ -3817,18 +3822,18 @@ var file_peer_proto_depIdxs = []int32{
 	19, // 37: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
 	8,  // 38: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
 	9,  // 39: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	21, // 40: tidemark.v1.PeerService.SettleShard:input_type -> tidemark.v1.SettleShardRequest
-	24, // 41: tidemark.v1.PeerService.Remind:input_type -> tidemark.v1.RemindRequest
+	21, // 40: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	24, // 41: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
 	26, // 42: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
 	29, // 43: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	30, // 44: tidemark.v1.PeerService.ReadKeepers:input_type -> tidemark.v1.ReadKeepersRequest
+	30, // 44: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
 	33, // 45: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
 	35, // 46: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
 	37, // 47: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
 	1,  // 48: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
 	2,  // 49: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	38, // 50: tidemark.v1.PeerService.StampSnapshot:input_type -> tidemark.v1.Ticket
-	38, // 51: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Ticket
+	38, // 50: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	38, // 51: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
 	40, // 52: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
 	47, // 53: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
 	49, // 54: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
@@ -3839,7 +3844,7 @@ var file_peer_proto_depIdxs = []int32{
 	59, // 59: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
 	60, // 60: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
 	72, // 61: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	5,  // 62: tidemark.v1.PeerService.SettleForwards:output_type -> tidemark.v1.SettleForwardsResponse
+	5,  // 62: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
 	73, // 63: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
 	74, // 64: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
 	12, // 65: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
@@ -3849,18 +3854,18 @@ var file_peer_proto_depIdxs = []int32{
 	20, // 69: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
 	75, // 70: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
 	10, // 71: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	22, // 72: tidemark.v1.PeerService.SettleShard:output_type -> tidemark.v1.SettleShardResponse
-	25, // 73: tidemark.v1.PeerService.Remind:output_type -> tidemark.v1.RemindResponse
+	22, // 72: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	25, // 73: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
 	27, // 74: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
 	76, // 75: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	31, // 76: tidemark.v1.PeerService.ReadKeepers:output_type -> tidemark.v1.ReadKeepersResponse
+	31, // 76: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
 	34, // 77: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
 	36, // 78: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
 	77, // 79: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
 	78, // 80: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
 	3,  // 81: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	39, // 82: tidemark.v1.PeerService.StampSnapshot:output_type -> tidemark.v1.TicketResponse
-	39, // 83: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.TicketResponse
+	39, // 82: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	39, // 83: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
 	43, // 84: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
 	48, // 85: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
 	50, // 86: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse

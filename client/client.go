@@ -57,10 +57,10 @@ type Client struct {
 	// redeeming has the tokens of the grants whose requests are under way.
 	redeeming sync.Map
 
-	mu      sync.Mutex
-	owed    int // requests that could leave a hold behind
-	closing bool
-	settled chan struct{} // closed once closing and nothing is owed
+	mu       sync.Mutex
+	owed     int // requests that could leave a hold behind
+	closing  bool
+	resolved chan struct{} // closed once closing and nothing is owed
 }
 
 // New returns a Client. It does not wait for the cluster.
@@ -76,7 +76,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.StoreHTTP == nil {
 		cfg.StoreHTTP = defaultStoreHTTP()
 	}
-	return &Client{rpc: rpc, store: cfg.StoreHTTP, settled: make(chan struct{})}, nil
+	return &Client{rpc: rpc, store: cfg.StoreHTTP, resolved: make(chan struct{})}, nil
 }
 
 // Raw returns the bare API and the admin API, with routing and retries but
@@ -180,12 +180,12 @@ func (c *Client) Close(ctx context.Context) error {
 	defer c.rpc.Close()
 	c.mu.Lock()
 	if !c.closing && c.owed == 0 {
-		close(c.settled)
+		close(c.resolved)
 	}
 	c.closing = true
 	c.mu.Unlock()
 	select {
-	case <-c.settled:
+	case <-c.resolved:
 	case <-ctx.Done():
 	}
 	c.mu.Lock()

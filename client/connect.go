@@ -9,8 +9,8 @@ import (
 	"os"
 
 	"github.com/tidemark/tidemark/client/route"
-	"github.com/tidemark/tidemark/internal/apikey"
-	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // HTTP returns the HTTP client with which New would reach nodes. It presents the

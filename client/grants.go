@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/apikey"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/apikey"
 )
 
 // ErrGrantUsed refuses a second use of a grant. A node would take that for a retry, and
@@ -148,7 +148,7 @@ func (h *Host) newToken() (token string, done func(), err error) {
 		return "", nil, ErrGrantUsed
 	}
 	done = func() { h.c.redeeming.Delete(g.Token) }
-	if h.journal != nil && h.journal.ledger.Has(g.Token) {
+	if h.journal != nil && h.journal.file.Has(g.Token) {
 		done()
 		return "", nil, ErrGrantUsed
 	}

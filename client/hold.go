@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
 // held is what a Hold and a Draft share: a hold, its layers and their URLs.
@@ -63,7 +63,7 @@ func (h *held) HandOver() error {
 	}
 	h.stopRenewing()
 	h.note.end()
-	return h.note.j.ledger.Sync()
+	return h.note.j.file.Sync()
 }
 
 // A Hold keeps every byte of a chain in the store until it is released.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // A Host is one life of one machine that runs VMs. It owns holds.

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/ledger"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
 // ErrJournalInUse means that a living process has the journal open.
-var ErrJournalInUse = ledger.ErrInUse
+var ErrJournalInUse = kvfile.ErrInUse
 
 // ErrForeignHold is the answer to releasing a hold that Recover reported as Foreign.
 var ErrForeignHold = errors.New("the hold stays, because its journal was copied or is from an earlier boot, so another machine may be using it")
@@ -28,7 +28,7 @@ var ErrForeignHold = errors.New("the hold stays, because its journal was copied 
 type Journal struct {
 	c          *Client
 	repository string
-	ledger     *ledger.Ledger
+	file       *kvfile.File
 
 	recovering sync.Mutex
 	inherited  map[string][]byte // by token: what Recover has yet to deal with
@@ -55,17 +55,17 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 	if err != nil {
 		return nil, err
 	}
-	l, err := ledger.Open(path)
+	l, err := kvfile.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
-	return &Journal{c: c, repository: topology.Repository, ledger: l, inherited: l.Entries()}, nil
+	return &Journal{c: c, repository: topology.Repository, file: l, inherited: l.Entries()}, nil
 }
 
 // JournalOwners returns the owners of the holds that a journal's writer had not
 // let go of. It takes no lock, so it disturbs nobody who is opening the journal.
 func JournalOwners(path string) ([]string, error) {
-	lines, err := ledger.Read(path)
+	lines, err := kvfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func JournalOwners(path string) ([]string, error) {
 
 // JournalHasToken reports whether a journal has a request with this token. Like JournalOwners, it takes no lock.
 func JournalHasToken(path, token string) bool {
-	lines, _ := ledger.Read(path) // what cannot be read has no token
+	lines, _ := kvfile.Read(path) // what cannot be read has no token
 	return lines[token] != nil
 }
 
@@ -98,7 +98,7 @@ func (j *Journal) TakeOver() {
 
 // Close unlocks the journal, and removes its file if no hold is left in it.
 // Close the Client first, so that the releases under way are noted.
-func (j *Journal) Close() error { return j.ledger.Close() }
+func (j *Journal) Close() error { return j.file.Close() }
 
 // Journalled returns the same holder, with its requests written to j first.
 // The owner says what they are for, such as a VM's name; Recover asks about it.
@@ -147,7 +147,7 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 		n := &note{j: j, token: token}
 		if failures[i] = json.Unmarshal(j.inherited[token], &n.entry); failures[i] == nil {
 			if j.takenOver {
-				n.entry.Journal = j.ledger.ID()
+				n.entry.Journal = j.file.ID()
 			}
 			keep := !n.entry.Unwanted && (running == nil || running(n.entry.Owner))
 			group.Go(func() error {
@@ -187,7 +187,7 @@ func (h *Host) note(token string) *note {
 	if h.journal == nil {
 		return nil
 	}
-	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Journal: h.journal.ledger.ID(), Owner: h.owner}}
+	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Journal: h.journal.file.ID(), Owner: h.owner}}
 }
 
 // foreign reports whether the entry was written in another file or another boot.
@@ -197,7 +197,7 @@ func (n *note) foreign() bool {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.entry.Journal != n.j.ledger.ID()
+	return n.entry.Journal != n.j.file.ID()
 }
 
 func (n *note) isEnded() bool {
@@ -215,7 +215,7 @@ func (n *note) update(change func(*entry)) {
 	if !n.ended {
 		change(&n.entry)
 		line, _ := json.Marshal(n.entry) // it has only strings and bytes
-		n.j.ledger.Set(n.token, line)
+		n.j.file.Set(n.token, line)
 	}
 }
 
@@ -238,7 +238,7 @@ func (n *note) sending(req any) error {
 			e.Publish = data
 		}
 	})
-	if err := n.j.ledger.Sync(); err != nil {
+	if err := n.j.file.Sync(); err != nil {
 		return fmt.Errorf("the request was not sent, because the journal cannot be written: %w", err)
 	}
 	return nil
@@ -268,7 +268,7 @@ func (n *note) end() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.ended = true
-	n.j.ledger.Set(n.token, nil)
+	n.j.file.Set(n.token, nil)
 }
 
 func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/parts"
+	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/parts"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
 func defaultStoreHTTP() *http.Client {
@@ -182,7 +182,7 @@ func (m moving) Read(p []byte) (int, error) {
 	return m.from.Read(p)
 }
 
-// A watchedSource tells a failing file, which no retry mends, from a failing network.
+// A watchedSource tells a failing file, which no retry repairs, from a failing network.
 type watchedSource struct {
 	data    io.ReaderAt
 	failure atomic.Pointer[error]
@@ -245,7 +245,7 @@ type download struct {
 	to      io.Writer
 	sum     *parts.Hash
 	done    int64
-	failure error // of Write, which no retry mends
+	failure error // of Write, which no retry repairs
 }
 
 func newDownload(spec *api.LayerSpec, to io.Writer) *download {

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
 )
 

@@ -30,7 +30,7 @@ replica that opens a log of a new era announces its list, which may be older tha
 
 ## Rules that were not obvious
 
-`model/gate_starts.go` has a variant and a shortest trace for each. The full rules hold in 763,720 states for three replicas with
+`lab/model/gate_starts.go` has a variant and a shortest trace for each. The full rules hold in 763,720 states for three replicas with
 three restarts, and in 5.6 million for a change from four to three.
 
 - **A replica below its floor is not running.** B returns empty, is let in, and A returns with an old disk before B has the write. A majority

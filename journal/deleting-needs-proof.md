@@ -40,7 +40,7 @@ These were decided by reasoning and in the model, not by building each.
 **Hold IDs have no random bits.** Pins must go on after a failover while the bucket is down, so holds cannot wait for a
 block. Random bits would have cost five bytes in every hold, token record and reply. But two histories can only part at a cold
 start, and after one the shard needs the bucket anyway. So it claims a block before it grants, and the counter is then its
-own. The price is that uniqueness rests on the engine noticing every cold start. `model/serial.go` lists the conditions.
+own. The price is that uniqueness rests on the engine noticing every cold start. `lab/model/serial.go` lists the conditions.
 
 **No replica claims a block ahead.** A spare block can be lower than one that a later leader has used, and the counter must
 rise. Keeping spares fresh would cost a claim from every replica at every change of leader. Instead the first new layer of

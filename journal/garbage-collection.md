@@ -15,7 +15,7 @@ We saw the heap at its limit in an overload, but took no profile of that phase.
 |---|---|
 | A heap of 5 GiB | A collection every 15 s. The memory came out of the page cache, and the run [collapsed](cold-rows.md). |
 | Allocate less | The profile is flat: the largest source was 12%, and that only while the bucket is compared with the rows. One small source was removed. |
-| **Begin each collection ourselves, when Go's own goal is still twice as far away** | Built: `internal/heap`. |
+| **Begin each collection ourselves, when Go's own goal is still twice as far away** | Built: `internal/base/heap`. |
 
 With so much room left, Go asks little help of the goroutines that allocate. The limit is now soft: the heap may always grow by half of what is live.
 

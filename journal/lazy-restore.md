@@ -51,7 +51,7 @@ A zombie is not told until it needs bytes that are gone, or new URLs. Then `atta
 
 ## NBD
 
-We looked at three Go libraries. `pojntfx/go-nbd` and `Merovius/nbd` were not available from our module proxy, and `go-volumes/nbd` had no release. The read-only part of the protocol is small, so `internal/nbd` is our own. QEMU tests it in CI; `nbdinfo` and `nbdcopy` were run against it by hand. The kernel's driver was not.
+We looked at three Go libraries. `pojntfx/go-nbd` and `Merovius/nbd` were not available from our module proxy, and `go-volumes/nbd` had no release. The read-only part of the protocol is small, so `internal/agent/nbd` is our own. QEMU tests it in CI; `nbdinfo` and `nbdcopy` were run against it by hand. The kernel's driver was not.
 
 It has no structured replies, so clients cannot ask where the zeros are. It takes no writes: a qcow2 overlay does that job.
 

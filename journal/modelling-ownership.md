@@ -1,6 +1,6 @@
 # What the models showed about "deleting needs proof"
 
-The design of I13 to I15 had been checked in a model before any code was written. The code then made choices that the design had left open: hold IDs without random bits, the denial of a link in two calls, marks in place of drops, an operator's acceptance of a loss, and a record that somebody deletes. We extended the models to those choices while the code was being written. [model/README.md](../model/README.md) describes the result.
+The design of I13 to I15 had been checked in a model before any code was written. The code then made choices that the design had left open: hold IDs without random bits, the denial of a link in two calls, marks in place of drops, an operator's acceptance of a loss, and a record that somebody deletes. We extended the models to those choices while the code was being written. [lab/model/README.md](../lab/model/README.md) describes the result.
 
 ## Where each question went
 

@@ -59,7 +59,7 @@ time server, jump together, and would then delete everything. The horizon alone 
 
 ## How it was tested
 
-The simulation in `internal/retention` runs real shards. Users and faults act between any two of retention's calls, and deletions
+The simulation in `internal/tenancy/retention` runs real shards. Users and faults act between any two of retention's calls, and deletions
 arrive late. Each deletion is judged against what the users were told, by the true time. It catches nine of the thirteen planted
 bugs, one of them only with more seeds. The others have tests of their own. The one about the slow host survived 400 schedules, because a
 lagging horizon usually hides it. The one about a shard that has gone back was caught in one run and not in the next. That showed that the

@@ -12,7 +12,7 @@ Every call of the API can be repeated, so the SDK's questions are *when*, *where
 
 | Option | What happened |
 |---|---|
-| A fixed timeout of 1 s | Tried by setting `firstPatience` to 1 s. A fake cluster whose commits take 2 s gets the pin twice, and `TestSlowClusterGetsNoRepeats` fails. |
+| A fixed timeout of 1 s | Tried by setting `firstTimeout` to 1 s. A fake cluster whose commits take 2 s gets the pin twice, and `TestSlowClusterGetsNoRepeats` fails. |
 | Probe the node, and leave it if it is silent | Tried by dropping the second condition below. The same test fails when all nodes stand still together, which is also what a pause of the client looks like. |
 | Send a second copy after a delay (hedging) | Not tried. It adds load exactly when latency rises. |
 | **Cut a try short only on evidence** | Chosen. |

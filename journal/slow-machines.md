@@ -69,7 +69,7 @@ a caller is more likely to arrive during a long one. Each quarter second counts 
 
 ### In a simulation
 
-`go test ./internal/cluster -v -run Simulated` runs the real placement against machines that are simple queues. A different tenth of them is slow in each of five
+`go test ./internal/engine/raft/cluster -v -run Simulated` runs the real placement against machines that are simple queues. A different tenth of them is slow in each of five
 minutes. The figures are the share of calls that are late, and the number of moves.
 
 | Machines, fault, load | By load alone | A slow node sheds everything | Not if it was just given more | And is patient with mild cases (kept) |

@@ -91,7 +91,7 @@ spoils one's disk: seeds 2 to 7, of 20 rounds each, lost nothing, with three and
 
 ## The model, and two holes
 
-A reviewer who had not written the gate modelled it (`model/gate.go`). With a fixed list of three or five
+A reviewer who had not written the gate modelled it (`lab/model/gate.go`). With a fixed list of three or five
 the argument above holds, within the model's bounds, and needs no jump of the term. It missed two things,
 both around a change of members. Neither was staged on real disks, as each needs several messages to be
 late in just the right way. The model reproduces them, and unit tests check the new rules.

@@ -23,7 +23,7 @@ Each entry names its repository. Sent to another, a request gets `not_found`, wh
 
 ## The file
 
-`internal/ledger` is an append-only file of checksummed lines, rewritten when it is mostly outdated. bbolt would have given the lock and the batching, but it syncs twice for a commit, and three of a hold's four writes need no sync at all. It was not measured.
+`internal/base/kvfile` is an append-only file of checksummed lines, rewritten when it is mostly outdated. bbolt would have given the lock and the batching, but it syncs twice for a commit, and three of a hold's four writes need no sync at all. It was not measured.
 
 `BenchmarkSync`, on a disk shared with other work (load average about 70 on 32 cores), in µs for each durable entry, three alternating runs:
 

@@ -9,7 +9,7 @@ granted twice, or get two different answers. At 8,000 requests a second, records
 
 | Option | Why not |
 |---|---|
-| Drop records after a time, and run unknown tokens as new (Stripe) | A late retry is executed again: `core/expireByWindow` in `model/`, in four steps. |
+| Drop records after a time, and run unknown tokens as new (Stripe) | A late retry is executed again: `core/expireByWindow` in `lab/model/`, in four steps. |
 | Sequence numbers for each client (RIFL) | Needs client state that survives a crash, and curl cannot do it. |
 | **The token carries its time, and each shard has a horizon** | |
 
@@ -37,7 +37,7 @@ token is itself a window old, so the lag settled at two windows; witnesses are n
 time. It also confirmed that a link's token must not be a witness, since it comes from a node's clock.
 
 What is left: if an arbiter's clock *and* every caller that it serves for a whole window are ahead
-together, the horizon follows them. Nothing is executed twice even then. `model/README.md` describes
+together, the horizon follows them. Nothing is executed twice even then. `lab/model/README.md` describes
 the model, and `testdata/scripts/horizon` has the scenario.
 
 A clock that falls *behind* would make every token look like the future. So "the present" for that

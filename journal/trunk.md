@@ -14,7 +14,7 @@ as many cores as the nodes.
 |---|---|
 | A batch call in the API | The slowest member of a batch holds up the rest, and a Publish waits for the store. Not built. |
 | A Connect or gRPC stream | The library's way, but on the HTTP/2 that had just measured worst. Not built, so this is a judgement and not a result. |
-| **Frames on an upgraded HTTP/1.1 connection** | `internal/trunk`. The same messages and the same door. A client that is refused makes plain calls. |
+| **Frames on an upgraded HTTP/1.1 connection** | `internal/transport/mux`. The same messages and the same door. A client that is refused makes plain calls. |
 
 With the copies of ancestors ([key-layout.md](key-layout.md)), which landed beside it, capacity on one
 32-core machine with 3 million layers went from 5,245, 6,440 and 5,563 a second (`baseline`) to 9,307,

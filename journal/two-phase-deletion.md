@@ -7,7 +7,7 @@ rows takes minutes, so whatever it finds is stale. One layer deleted early break
 
 ## Options
 
-These were weighed on the record of other systems and in `model/`, not by building each.
+These were weighed on the record of other systems and in `lab/model/`, not by building each.
 
 | Option | Who does it | Why not |
 |---|---|---|

@@ -79,7 +79,7 @@ func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chun
 		size := run[len(run)-1].End() - start
 		*buffer = slices.Grow((*buffer)[:0], int(size))
 		stored := (*buffer)[:size]
-		var failure error // of use, which no other bytes would mend
+		var failure error // of use, which no other bytes would repair
 		err := c.readVerified(ctx, x.depth, stored, start, func() error {
 			// A second call goes on from the chunk that was wrong.
 			for ; len(run) > 0 && failure == nil; run = run[1:] {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // pester tries a revoked credential on one node, as fast as it can, until stop
@@ -46,7 +46,7 @@ func pester(w *world, node *local.Process, revoked *bearer) (stop func()) {
 	return func() {
 		select {
 		case <-refused:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			w.Errorf("%s never said that the credential is revoked", node.Name)
 		}
 		halt()
@@ -84,7 +84,7 @@ func TestCredentialsThroughFaults(t *testing.T) {
 	frozen.Freeze()
 	l.waitForProgress(w, "with "+frozen.Name+" frozen")
 	frozen.Thaw()
-	w.check(frozen.Ready(w.within(patience)))
+	w.check(frozen.Ready(w.within(timeout)))
 	stopLoad()
 
 	// With the store down, a node remembers what it knew, and serves.

@@ -22,11 +22,11 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/client/route"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 // startSecureCluster starts that of a fleet with one tenant. grants_test.go has one whose hosts need grants.
@@ -55,7 +55,7 @@ func (w *world) issue(o certs.Order) *bearer {
 	b.http = route.DefaultHTTP(b.ClientTLS())
 	b.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: b.path})
 	w.check(err)
-	w.Cleanup(func() { w.check(b.sdk.Close(w.within(patience))) })
+	w.Cleanup(func() { w.check(b.sdk.Close(w.within(timeout))) })
 	return b
 }
 
@@ -188,7 +188,7 @@ func TestAccess(t *testing.T) {
 		name string
 		run  func(*cast)
 	}{
-		{"every call by everyone", everyCall}, {"trunks", everyTrunkCall}, {"pages", everyPage},
+		{"every call by everyone", everyCall}, {"trunks", everyMuxCall}, {"pages", everyPage},
 		{"trespass", trespass}, {"connections that outlive a credential", outliving}, {"command line", secureCLI},
 	} {
 		t.Run(part.name, func(t *testing.T) {
@@ -232,7 +232,7 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	}
 	allowed, listed := mayCall[key]
 	if !listed {
-		c.Errorf("%s: give it a rule in internal/access, and say in mayCall who may call it", method.FullName())
+		c.Errorf("%s: give it a rule in internal/server/auth, and say in mayCall who may call it", method.FullName())
 	}
 	body, _ := json.Marshal(request)
 	// The last three may delete the snapshot, after which anybody may.
@@ -248,24 +248,24 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	}
 }
 
-// upgradesOnly lets no plain call through, so every answer has come on a trunk.
+// upgradesOnly lets no plain call through, so every answer has come on a mux connection.
 type upgradesOnly struct{ *http.Client }
 
 func (u upgradesOnly) Do(req *http.Request) (*http.Response, error) {
-	if req.URL.Path != trunk.Path {
+	if req.URL.Path != mux.Path {
 		return nil, http.ErrNotSupported
 	}
 	return u.Client.Do(req)
 }
 
-func (w *world) trunkTo(node *local.Process, over *http.Client) *trunk.Client {
-	t := trunk.NewClient(node.URL, upgradesOnly{over})
+func (w *world) muxTo(node *local.Process, over *http.Client) *mux.Client {
+	t := mux.NewClient(node.URL, upgradesOnly{over})
 	w.Cleanup(t.Close)
 	return t
 }
 
-// onTrunk repeats a call until it has a final answer, and returns the guard's refusal, if any.
-func onTrunk[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, error), req *Req) (reason api.Reason) {
+// onMux repeats a call until it has a final answer, and returns the guard's refusal, if any.
+func onMux[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, error), req *Req) (reason api.Reason) {
 	eventually(w, "the trunk answers", func() bool {
 		_, err := call(w.ctx, req)
 		reason = api.ReasonOf(err)
@@ -277,23 +277,23 @@ func onTrunk[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply,
 	return reason
 }
 
-func everyTrunkCall(c *cast) {
+func everyMuxCall(c *cast) {
 	for i, caller := range []string{"other-host", "other-user", "host", "user", "admin", "node"} {
 		c.furnish()
-		t, f, w := c.trunkTo(c.cluster.Nodes()[i%3], c.callers[caller]), c.fields, c.world
+		t, f, w := c.muxTo(c.cluster.Nodes()[i%3], c.callers[caller]), c.fields, c.world
 		for name, got := range map[protoreflect.Name]api.Reason{
-			"Pin":            onTrunk(w, t.Pin, &api.PinRequest{Holder: f["holder"]}),
-			"AddLayers":      onTrunk(w, t.AddLayers, &api.AddLayersRequest{Holder: f["holder"]}),
-			"Publish":        onTrunk(w, t.Publish, &api.PublishRequest{Holder: f["holder"]}),
-			"Heartbeat":      onTrunk(w, t.Heartbeat, &api.HeartbeatRequest{Holder: f["holder"]}),
-			"Seal":           onTrunk(w, t.Seal, &api.SealRequest{Layer: f["head"]}),
-			"GetLayer":       onTrunk(w, t.GetLayer, &api.GetLayerRequest{Layer: f["head"]}),
-			"GetSnapshot":    onTrunk(w, t.GetSnapshot, &api.GetSnapshotRequest{Snapshot: f["snapshot"]}),
-			"Release":        onTrunk(w, t.Release, &api.ReleaseRequest{Hold: f["hold"]}),
-			"DeleteSnapshot": onTrunk(w, t.DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: f["snapshot"]}),
-			"AddForwarded":   onTrunk(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
-			"PinForLink":     onTrunk(w, t.PinForLink, &api.PinForLinkRequest{}),
-			"ReleaseLink":    onTrunk(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),
+			"Pin":            onMux(w, t.Pin, &api.PinRequest{Holder: f["holder"]}),
+			"AddLayers":      onMux(w, t.AddLayers, &api.AddLayersRequest{Holder: f["holder"]}),
+			"Publish":        onMux(w, t.Publish, &api.PublishRequest{Holder: f["holder"]}),
+			"Heartbeat":      onMux(w, t.Heartbeat, &api.HeartbeatRequest{Holder: f["holder"]}),
+			"Seal":           onMux(w, t.Seal, &api.SealRequest{Layer: f["head"]}),
+			"GetLayer":       onMux(w, t.GetLayer, &api.GetLayerRequest{Layer: f["head"]}),
+			"GetSnapshot":    onMux(w, t.GetSnapshot, &api.GetSnapshotRequest{Snapshot: f["snapshot"]}),
+			"Release":        onMux(w, t.Release, &api.ReleaseRequest{Hold: f["hold"]}),
+			"DeleteSnapshot": onMux(w, t.DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: f["snapshot"]}),
+			"AddForwarded":   onMux(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
+			"PinForLink":     onMux(w, t.PinForLink, &api.PinForLinkRequest{}),
+			"ReleaseLink":    onMux(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),
 		} {
 			if want := wantRefusal(caller, mayCall[name]); got != want {
 				c.Errorf("%s by %s: got the refusal %q, want %q", name, caller, got, want)
@@ -373,23 +373,23 @@ func outliving(c *cast) {
 	c.furnish()
 	release, nodes := &api.ReleaseRequest{Hold: c.fields["hold"]}, c.cluster.Nodes()
 	doomed := c.issue(certs.Order{Role: certs.Host, Name: "a"})
-	var trunks []*trunk.Client
+	var muxConns []*mux.Client
 	for _, node := range nodes {
-		t := c.trunkTo(node, doomed.http)
-		if trunks = append(trunks, t); onTrunk(c.world, t.Release, release) != "" {
+		t := c.muxTo(node, doomed.http)
+		if muxConns = append(muxConns, t); onMux(c.world, t.Release, release) != "" {
 			c.Fatal("the credential was refused before it was revoked")
 		}
 	}
 	// Only one node is told.
 	_, err := api.NewAccessServiceClient(c.callers["admin"], nodes[0].URL).Revoke(c.ctx, &api.RevokeRequest{Credential: doomed.ID})
 	c.check(err)
-	if onTrunk(c.world, trunks[0].Release, release) != api.Unauthenticated {
+	if onMux(c.world, muxConns[0].Release, release) != api.Unauthenticated {
 		c.Error("the node that confirmed the revocation still takes the credential")
 	}
-	for _, t := range trunks {
-		eventually(c, "the trunk notices the revocation", func() bool { return onTrunk(c.world, t.Release, release) == api.Unauthenticated })
+	for _, t := range muxConns {
+		eventually(c, "the trunk notices the revocation", func() bool { return onMux(c.world, t.Release, release) == api.Unauthenticated })
 	}
-	if onTrunk(c.world, c.trunkTo(nodes[0], c.owner.http).Release, release) != "" {
+	if onMux(c.world, c.muxTo(nodes[0], c.owner.http).Release, release) != "" {
 		c.Error("the host's other credential was refused too")
 	}
 }
@@ -468,7 +468,7 @@ func TestOpenNodeMustBeAskedFor(t *testing.T) {
 		settings.Stores = []config.Store{{URL: "http://127.0.0.1:1", Bucket: "none", AccessKey: "none", SecretKey: "none"}}
 		check(t, settings.Save(filepath.Join(dir, "tidemark.toml")))
 		binary := localtest.Binary(t)
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		cmd := exec.CommandContext(ctx, binary, strings.Fields("serve "+c.flag)...)
 		cmd.Dir = dir
 		out, err := cmd.CombinedOutput()

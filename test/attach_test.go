@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/local/storetap"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // An attached is a running `tidemark attach` of a disk three layers deep, with

@@ -72,7 +72,7 @@ func (w *world) restoreFrom(id string) {
 		w.check(node.Start())
 	}
 	for _, node := range nodes {
-		w.check(node.Ready(w.within(patience)))
+		w.check(node.Ready(w.within(timeout)))
 	}
 }
 
@@ -230,7 +230,7 @@ func TestScheduledBackupsAndASecondRestore(t *testing.T) {
 
 	// A cluster that is left running stops by itself.
 	node.Kill()
-	left := w.command(localtest.Binary(t), "serve", "--config", node.Config)
+	left := w.command(localtest.LabBinary(t), "serve", "--config", node.Config)
 	w.check(left.Start())
 	w.restore(kept[0])
 	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes", "--even-if-running")
@@ -278,7 +278,7 @@ func TestOldBackupsArePruned(t *testing.T) {
 		return len(list()) == 3 && len(parts) == 3
 	})
 	w.expect(list()[0] == origin, list())
-	if age := time.Since(time.Unix(int64(w.metrics()["tidemark_backup_timestamp_seconds"]), 0)); age.Abs() > patience {
+	if age := time.Since(time.Unix(int64(w.metrics()["tidemark_backup_timestamp_seconds"]), 0)); age.Abs() > timeout {
 		t.Errorf("the metric says that the newest backup is %v old", age)
 	}
 

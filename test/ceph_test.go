@@ -22,15 +22,15 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/localceph"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/storetest"
+	"github.com/tidemark/tidemark/lab/localceph"
 )
 
 // TestCeph runs against a real Ceph, which `make ceph` installs.
 func TestCeph(t *testing.T) {
-	starting, cancel := context.WithTimeout(t.Context(), 3*patience)
+	starting, cancel := context.WithTimeout(t.Context(), 3*timeout)
 	defer cancel()
 	ceph, err := localceph.Start(starting, t.TempDir())
 	check(t, err)
@@ -278,7 +278,7 @@ func (w onCeph) fullQuota() {
 	// Ever smaller files take up the last of the room.
 	for size := 16 << 20; size > 0 && len(kept) < 100; {
 		data := noise(size)
-		snapshot, err := w.pushFile(w.within(patience/3), "", w.file(data), partSize)
+		snapshot, err := w.pushFile(w.within(timeout/3), "", w.file(data), partSize)
 		if err == nil {
 			kept[snapshot] = data
 			continue

@@ -16,7 +16,7 @@ import (
 
 // command returns a program that finds tidemark, the cluster and the holder in its environment.
 func (w *world) command(name string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(w.within(patience), name, args...)
+	cmd := exec.CommandContext(w.within(timeout), name, args...)
 	cmd.Env = append(os.Environ(),
 		"PATH="+filepath.Dir(localtest.Binary(w))+string(os.PathListSeparator)+os.Getenv("PATH"),
 		"TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_HOLDER="+w.host.ID(), "NODE="+w.cluster.Nodes()[0].URL,
@@ -44,7 +44,7 @@ func (w *world) run(cmd *exec.Cmd, code int) string {
 
 func (w *world) cli(code int, args ...string) string {
 	w.Helper()
-	return w.run(w.command(localtest.Binary(w), args...), code)
+	return w.run(w.command(localtest.BinaryFor(w, args), args...), code)
 }
 
 // jq runs a command with --json, and a filter over the array of its lines.
@@ -88,7 +88,7 @@ func cliSession(w *world) {
 
 	// With no answer, or any but yes, nothing is destroyed.
 	answer := func(reply string, code int, args ...string) string {
-		cmd := w.command(localtest.Binary(w), args...)
+		cmd := w.command(localtest.BinaryFor(w, args), args...)
 		cmd.Stdin = strings.NewReader(reply)
 		return w.run(cmd, code)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/torture/systemclock"
+	"github.com/tidemark/tidemark/lab/torture/systemclock"
 )
 
 // A leader whose system clock is two hours slow signs URLs that have already expired.

@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-func strays(w *world) {
+func orphans(w *world) {
 	s3, err := minio.NewCore(strings.TrimPrefix(w.store.URL, "http://"), &minio.Options{
 		Creds: credentials.NewStaticV4(w.store.AccessKey, w.store.SecretKey, ""), Region: "us-east-1",
 	})
@@ -34,7 +34,7 @@ func strays(w *world) {
 		_, err := s3.Client.PutObject(w.ctx, w.store.Bucket, key, strings.NewReader("mine"), 4, minio.PutObjectOptions{})
 		w.check(err)
 	}
-	// The second stray is found by a pass that began after all of that was there.
+	// The second orphan is found by a pass that began after all of that was there.
 	for range 2 {
 		status, reply := w.transfer(http.MethodPut, late.Transfer, data)
 		w.expect(status == http.StatusOK, string(reply))

@@ -21,7 +21,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 var screenshots = flag.String("screenshots", "", "save pictures of the console in this directory")

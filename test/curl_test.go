@@ -16,7 +16,7 @@ import (
 	"github.com/fsnotify/fsnotify"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 

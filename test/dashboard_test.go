@@ -21,10 +21,10 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // A dashboard is deploy/grafana.json, with a Prometheus to put its queries to.

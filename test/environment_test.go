@@ -14,7 +14,7 @@ func TestEnvironment(t *testing.T) {
 
 // bareCommand runs tidemark in an empty directory, with no variables.
 func (w *world) bareCommand(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(w.within(patience), localtest.Binary(w), args...)
+	cmd := exec.CommandContext(w.within(timeout), localtest.Binary(w), args...)
 	cmd.Dir = w.TempDir()
 	cmd.Env = []string{"HOME=" + cmd.Dir}
 	return cmd

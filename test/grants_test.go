@@ -14,10 +14,10 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 func startClusterWithGrants(t *testing.T) *local.Cluster {
@@ -48,7 +48,7 @@ func (w *world) newTenant(flags ...string) *tenant {
 	w.check(err)
 	t.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), APIKey: t.secret, Authority: w.authorityFile()})
 	w.check(err)
-	w.Cleanup(func() { w.check(t.sdk.Close(w.within(patience))) })
+	w.Cleanup(func() { w.check(t.sdk.Close(w.within(timeout))) })
 	t.host, err = t.sdk.Register(w.ctx, "laptop", "1")
 	w.check(err)
 	for holder, err := range t.sdk.Holders(w.ctx, "laptop") {
@@ -179,10 +179,10 @@ func sandboxUnderAGrant(w *world) {
 
 	// Its holds outlive the snapshot and each other, and hand the terms on.
 	w.check(templates.sdk.DeleteSnapshot(w.ctx, template.Id))
-	heir, err := host.PinLayer(w.ctx, hold.Head())
+	transferTarget, err := host.PinLayer(w.ctx, hold.Head())
 	w.check(errors.Join(err, hold.Release(w.ctx)))
-	w.check(failure(w.checkpoint(m.Citing(heir.ID()), heir.Head(), client.PublishOptions{})))
-	w.wantError(failure(w.checkpoint(host, heir.Head(), client.PublishOptions{})), api.NotGranted)
+	w.check(failure(w.checkpoint(m.Citing(transferTarget.ID()), transferTarget.Head(), client.PublishOptions{})))
+	w.wantError(failure(w.checkpoint(host, transferTarget.Head(), client.PublishOptions{})), api.NotGranted)
 }
 
 func hostReachesNothingElse(w *world) {
@@ -311,11 +311,11 @@ func lapsingStopsOnlyWriting(w *world) {
 
 		renewal := proto.CloneOf(draft.Request())
 		renewal.Hold = draft.ID()
-		heir, err := host.PinLayer(w.ctx, hold.Head())
+		transferTarget, err := host.PinLayer(w.ctx, hold.Head())
 		w.check(err)
 		w.wantErrors(api.GrantLapsed, map[string]error{
 			how + ": AddLayers":   failure(host.AddLayers(w.ctx, hold.Head(), randomLayers(1)...)),
-			how + ": a new hold":  failure(m.Citing(heir.ID()).AddLayers(w.ctx, "", randomLayers(1)...)),
+			how + ": a new hold":  failure(m.Citing(transferTarget.ID()).AddLayers(w.ctx, "", randomLayers(1)...)),
 			how + ": Seal":        draft.Seal(w.ctx),
 			how + ": Publish":     failure(draft.Publish(w.ctx, "", nil)),
 			how + ": upload URLs": failure(m.sdk.Raw().AddLayers(w.ctx, renewal)),

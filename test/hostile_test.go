@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // TestHostileCallers waits out the node's real timeouts, for all its callers at once.
@@ -41,7 +41,7 @@ func TestHostileCallers(t *testing.T) {
 		"a stalled frame":            w.say(node, host.ClientTLS(), upgrade+"\x00\x01\x00\x00\x00\x00\x00\x01\x02"),
 		"a revoked trunk":            w.say(node, doomed.ClientTLS(), upgrade),
 	}
-	idleTrunk := w.say(node, host.ClientTLS(), upgrade)
+	idleMux := w.say(node, host.ClientTLS(), upgrade)
 	w.revoke(doomed)
 
 	// Decoded, each of these requests would take about fifty times its size.
@@ -55,8 +55,8 @@ func TestHostileCallers(t *testing.T) {
 		if !strings.Contains(text, want) {
 			w.Errorf("JSON from a %s got %.200s", caller.Role, text)
 		}
-		line := w.trunkTo(node, caller.http)
-		onTrunk(w, line.Release, &api.ReleaseRequest{})
+		line := w.muxTo(node, caller.http)
+		onMux(w, line.Release, &api.ReleaseRequest{})
 		if _, err := line.AddLayers(w.ctx, bomb); !strings.Contains(fmt.Sprint(err), want) {
 			w.Errorf("the trunk of a %s got %.200v", caller.Role, err)
 		}
@@ -77,7 +77,7 @@ func TestHostileCallers(t *testing.T) {
 			w.Errorf("the node has not hung up on %s", name)
 		}
 	}
-	if endsWithin(idleTrunk, time.Second) {
+	if endsWithin(idleMux, time.Second) {
 		w.Error("the node has hung up on a host's idle trunk")
 	}
 }

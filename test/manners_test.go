@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 func TestCommandLineManners(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 func emptyVariables(w *world) {
@@ -129,9 +130,9 @@ func TestToolsRefuseClustersOfOthers(t *testing.T) {
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	s := w.cli(0, "push", "disk="+w.file([]byte("precious")))
 	const refusal = "nobody else has used"
-	w.wantText(w.cli(1, "torture", "--cluster", w.cluster.Path(), "--duration", "1s", "--dir", w.TempDir()), refusal)
-	w.wantText(w.cli(1, "bench", "--cluster", w.cluster.Path(), "--duration", "1s", "--layers", "1000"), refusal)
-	w.wantText(w.cli(1, "bench", "load", "--cluster", w.cluster.Path(), "--layers", "1000"), refusal)
+	w.wantText(w.run(w.command(localtest.LabBinary(w), "torture", "--cluster", w.cluster.Path(), "--duration", "1s", "--dir", w.TempDir()), 1), refusal)
+	w.wantText(w.run(w.command(localtest.LabBinary(w), "bench", "--cluster", w.cluster.Path(), "--duration", "1s", "--layers", "1000"), 1), refusal)
+	w.wantText(w.run(w.command(localtest.LabBinary(w), "bench", "load", "--cluster", w.cluster.Path(), "--layers", "1000"), 1), refusal)
 	w.wantFiles(s, map[string][]byte{"disk": []byte("precious")})
 	holders, err := w.sdk.Raw().ListHolders(w.ctx, &api.ListHoldersRequest{})
 	w.check(err)
@@ -142,7 +143,7 @@ func TestToolsRefuseClustersOfOthers(t *testing.T) {
 	theirs := filepath.Join(dir, "cluster", "node1.toml")
 	w.check(os.Mkdir(filepath.Dir(theirs), 0o700))
 	w.check(os.WriteFile(theirs, []byte("theirs"), 0o600))
-	w.wantText(w.cli(1, "torture", "--duration", "1s", "--dir", dir), refusal)
+	w.wantText(w.run(w.command(localtest.LabBinary(w), "torture", "--duration", "1s", "--dir", dir), 1), refusal)
 	w.wantText(w.cli(1, "up", "--port", "0", "--dir", filepath.Dir(theirs)), "another cluster")
 	text, err := os.ReadFile(theirs)
 	w.check(err)

@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 // A storeProxy is one node's way to the store. It can fail, or show another time.
@@ -167,9 +167,9 @@ func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
 	h2.SetUnencryptedHTTP2(true)
 	oneConnection := &http.Transport{Protocols: &h2}
 	defer oneConnection.CloseIdleConnections()
-	toLeader := trunk.NewClient(leader.URL, http.DefaultClient)
+	toLeader := mux.NewClient(leader.URL, http.DefaultClient)
 	defer toLeader.Close()
-	toRelay := trunk.NewClient(relay.URL, http.DefaultClient)
+	toRelay := mux.NewClient(relay.URL, http.DefaultClient)
 	defer toRelay.Close()
 	for _, route := range []struct {
 		name      string
@@ -191,7 +191,7 @@ func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
 				}
 			}
 		}
-		pinAndRelease() // this also gives the trunks time to connect
+		pinAndRelease() // this also gives the mux connections time to connect
 		stop := w.floodWithPublishes(route.service, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Layers()[0].Id}, route.publishes)
 		pinAndRelease()
 		stop()
@@ -258,7 +258,7 @@ func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
 		pinOn(node)
 	}
 	for range 30 {
-		draft, err := w.host.AddLayers(w.within(patience/4), "", randomLayers(1)...)
+		draft, err := w.host.AddLayers(w.within(timeout/4), "", randomLayers(1)...)
 		w.check(err)
 		w.check(draft.Release(w.ctx))
 	}

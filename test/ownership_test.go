@@ -294,7 +294,7 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 	twin.Stores[0].URL = earlier.front(t, w.store.URL)
 	file := filepath.Join(t.TempDir(), "twin.toml")
 	w.check(twin.Save(file))
-	serve := w.command(localtest.Binary(t), "serve", "--config", file)
+	serve := w.command(localtest.LabBinary(t), "serve", "--config", file)
 	w.check(serve.Start())
 	defer serve.Wait()
 	defer serve.Process.Kill()

@@ -22,8 +22,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
-	"github.com/tidemark/tidemark/internal/parts"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/parts"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 

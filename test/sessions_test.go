@@ -16,8 +16,8 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/fakeaws"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/fakeaws"
 )
 
 // sessionLife is short enough for a test to outlast several sessions.
@@ -101,7 +101,7 @@ func TestSessionsEndUnderARunningHost(t *testing.T) {
 	read := func() {
 		w.Helper()
 		dir := w.TempDir()
-		_, err := files.Restore(w.within(patience), hold, dir, files.RestoreOptions{})
+		_, err := files.Restore(w.within(timeout), hold, dir, files.RestoreOptions{})
 		w.check(err)
 		w.wantDir(dir, want)
 	}

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/torture/proxy"
+	"github.com/tidemark/tidemark/lab/torture/proxy"
 )
 
 // The node stays in touch, so nothing but its measured speed can move its shards.

@@ -29,7 +29,7 @@ func TestThreeNodes(t *testing.T) {
 		{"FenceOnEveryShard", fenceOnEveryShard},
 		{"Paging", paging},
 		{"AbandonedRequests", abandonedRequests},
-		{"Strays", strays},
+		{"Strays", orphans},
 		{"CLI", cliSession},
 		{"CLIExitCodes", cliExitCodes},
 		{"Guides", guides},

@@ -13,15 +13,15 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-// patience bounds every wait for something that should happen.
-const patience = time.Minute
+// timeout bounds every wait for something that should happen.
+const timeout = time.Minute
 
 // A world is one test's view of a cluster, with a holder of its own. Its
 // methods end the test on an error.
@@ -46,14 +46,14 @@ func startCluster(t *testing.T, nodes, shards int, tokenWindow time.Duration) *l
 }
 
 func enter(t *testing.T, cluster *local.Cluster) *world {
-	ctx, cancel := context.WithTimeout(context.Background(), 4*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 4*timeout)
 	w := &world{T: t, ctx: ctx, cluster: cluster, store: cluster.File().Store}
 	var err error
 	w.sdk, err = client.New(client.Config{Nodes: cluster.File().URLs(), Credential: cluster.Admin()})
 	w.check(err)
 	t.Cleanup(func() {
 		defer cancel()
-		if err := w.sdk.Close(w.within(patience)); err != nil {
+		if err := w.sdk.Close(w.within(timeout)); err != nil {
 			t.Error(err)
 		}
 	})
@@ -88,7 +88,7 @@ func (w *world) wantError(err, want error) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("waited in vain until %s", what)
 		}
@@ -280,5 +280,5 @@ func (w *world) start(p *local.Process) {
 func (w *world) restart(p *local.Process) {
 	w.Helper()
 	w.start(p)
-	w.check(p.Ready(w.within(patience)))
+	w.check(p.Ready(w.within(timeout)))
 }

@@ -12,7 +12,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/overlay"
 )

@@ -27,8 +27,8 @@ import (
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
-// patience bounds every wait, so that a test which hangs says where.
-const patience = 90 * time.Second
+// timeout bounds every wait, so that a test which hangs says where.
+const timeout = 90 * time.Second
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -40,7 +40,7 @@ func must(t testing.TB, err error) {
 // eventually waits until check has nothing to complain of.
 func eventually(t testing.TB, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	for {
 		err := check()
 		if err == nil {
@@ -207,7 +207,7 @@ func (h *host) restartCold() {
 
 // ctx ends with the process.
 func (h *host) ctx() context.Context {
-	ctx, cancel := context.WithTimeout(h.life.ctx, patience)
+	ctx, cancel := context.WithTimeout(h.life.ctx, timeout)
 	context.AfterFunc(h.life.ctx, cancel)
 	return ctx
 }

@@ -22,8 +22,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/dirs"
-	"github.com/tidemark/tidemark/internal/ledger"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 	"github.com/tidemark/tidemark/volume/overlay"
@@ -96,7 +96,7 @@ type Manager struct {
 // NewManager adopts the volumes, images and holds that are in a directory. It waits
 // for neither the catalog nor the store, so what is cached can be read at once.
 func NewManager(ctx context.Context, o Options) (*Manager, error) {
-	o.BootID = cmp.Or(o.BootID, ledger.BootID())
+	o.BootID = cmp.Or(o.BootID, kvfile.BootID())
 	if o.BootID == "" {
 		return nil, errors.New("the system has no boot ID, without which a reboot would go unnoticed")
 	}

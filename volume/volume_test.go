@@ -612,7 +612,7 @@ func stallMerges(h *host) (stalled *atomic.Bool, resume func()) {
 	stalled = new(atomic.Bool)
 	resumed := make(chan struct{})
 	h.onPut(func(r *http.Request) error {
-		if deadline, _ := r.Context().Deadline(); time.Until(deadline) <= patience {
+		if deadline, _ := r.Context().Deadline(); time.Until(deadline) <= timeout {
 			return nil
 		}
 		stalled.Store(true)

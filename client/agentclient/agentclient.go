@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // SocketName is the name of the socket in the agent's state directory.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 var (
@@ -40,87 +40,87 @@ func (t target) in(l lane) target {
 }
 
 // A method is one call of the API, as made on one node.
-type method[Req, Resp any] = func(*trunk.Client, context.Context, *Req) (*Resp, error)
+type method[Req, Resp any] = func(*mux.Client, context.Context, *Req) (*Resp, error)
 
 // admin makes a method of one of AdminService, whose client most hosts never need.
 func admin[Req, Resp any](m func(api.AdminServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
-	return func(c *trunk.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Admin(), ctx, req) }
+	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Admin(), ctx, req) }
 }
 
 func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
-	return call(ctx, r, firstShard, (*trunk.Client).RegisterHost, req)
+	return call(ctx, r, firstShard, (*mux.Client).RegisterHost, req)
 }
 
 func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
-	return call(ctx, r, firstShard, (*trunk.Client).ListHolders, req)
+	return call(ctx, r, firstShard, (*mux.Client).ListHolders, req)
 }
 
 func (r *Router) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return call(ctx, r, firstShard.in(heartbeats), (*trunk.Client).Heartbeat, req)
+	return call(ctx, r, firstShard.in(heartbeats), (*mux.Client).Heartbeat, req)
 }
 
 func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	return call(ctx, r, firstShard.in(fences), (*trunk.Client).FenceHost, req)
+	return call(ctx, r, firstShard.in(fences), (*mux.Client).FenceHost, req)
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*trunk.Client).Pin, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*mux.Client).Pin, req)
 }
 
 func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*trunk.Client).GetHold, req)
+	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*mux.Client).GetHold, req)
 }
 
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()), (*trunk.Client).Release, req)
+	return call(ctx, r, shardOf(req.GetHold()), (*mux.Client).Release, req)
 }
 
 func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
-	return call(ctx, r, anyShard, (*trunk.Client).ListHolds, req)
+	return call(ctx, r, anyShard, (*mux.Client).ListHolds, req)
 }
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*trunk.Client).AddLayers, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*mux.Client).AddLayers, req)
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()).in(storeCalls), (*trunk.Client).Seal, req)
+	return call(ctx, r, shardOf(req.GetLayer()).in(storeCalls), (*mux.Client).Seal, req)
 }
 
 func (r *Router) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
-	return call(ctx, r, shardOf(req.GetLayer()), (*trunk.Client).GetLayer, req)
+	return call(ctx, r, shardOf(req.GetLayer()), (*mux.Client).GetLayer, req)
 }
 
 func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	return call(ctx, r, shardOf(req.GetHead()).in(storeCalls), (*trunk.Client).Publish, req)
+	return call(ctx, r, shardOf(req.GetHead()).in(storeCalls), (*mux.Client).Publish, req)
 }
 
 func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return call(ctx, r, shardOf(req.GetSnapshot()), (*trunk.Client).DeleteSnapshot, req)
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*mux.Client).DeleteSnapshot, req)
 }
 
 func (r *Router) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
-	return call(ctx, r, shardOf(req.GetSnapshot()), (*trunk.Client).GetSnapshot, req)
+	return call(ctx, r, shardOf(req.GetSnapshot()), (*mux.Client).GetSnapshot, req)
 }
 
 func (r *Router) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	return call(ctx, r, anyShard, (*trunk.Client).ListSnapshots, req)
+	return call(ctx, r, anyShard, (*mux.Client).ListSnapshots, req)
 }
 
 func (r *Router) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
-	return call(ctx, r, firstShard, (*trunk.Client).SetName, req)
+	return call(ctx, r, firstShard, (*mux.Client).SetName, req)
 }
 
 func (r *Router) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return call(ctx, r, firstShard, (*trunk.Client).GetName, req)
+	return call(ctx, r, firstShard, (*mux.Client).GetName, req)
 }
 
 func (r *Router) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
-	return call(ctx, r, firstShard, (*trunk.Client).ListNames, req)
+	return call(ctx, r, firstShard, (*mux.Client).ListNames, req)
 }
 
 func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	return call(ctx, r, anyShard, (*trunk.Client).GetTopology, req)
+	return call(ctx, r, anyShard, (*mux.Client).GetTopology, req)
 }
 
 func (r *Router) GetStatus(ctx context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {

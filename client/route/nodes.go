@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 // This file chooses the node for each call. If every host connected to every
@@ -31,7 +31,7 @@ const (
 type node struct {
 	url    string
 	rank   uint64
-	client *trunk.Client // nil while it is not in use
+	client *mux.Client // nil while it is not in use
 	used   time.Time
 
 	preferred bool
@@ -141,9 +141,9 @@ func (r *Router) avoidRelay(n *node) {
 }
 
 // connect returns the client of a node, for a call that is about to be made.
-func (r *Router) connect(n *node, now time.Time) *trunk.Client {
+func (r *Router) connect(n *node, now time.Time) *mux.Client {
 	if n.client == nil {
-		n.client = trunk.NewHostClient(n.url, observer{r.http})
+		n.client = mux.NewHostClient(n.url, observer{r.http})
 	}
 	n.used = now
 	return n.client

@@ -78,7 +78,7 @@ func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 	for leader, want := range map[*node]error{silent: nil, r.nodes[59]: errFrozen} {
 		var cut error
 		r.leaders = map[int]*node{0: leader}
-		r.waiting.Init().PushBack(&attempt{node: silent, leader: leader, started: began, patience: firstPatience, cancel: func(err error) { cut = err }})
+		r.waiting.Init().PushBack(&attempt{node: silent, leader: leader, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
 		r.inspect(now)
 		if cut != want {
 			t.Errorf("an attempt was cut short by %v, want %v", cut, want)

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/socket"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/transport/mux"
+	"github.com/tidemark/tidemark/internal/transport/socket"
 )
 
 // ErrClosed is the cause of a call that came after Close or was cut short by it.
@@ -57,11 +57,11 @@ type attempt struct {
 	entry  *list.Element
 
 	target
-	node     *node
-	client   *trunk.Client
-	leader   *node // of the shard, as believed at the start
-	started  time.Time
-	patience time.Duration
+	node    *node
+	client  *mux.Client
+	leader  *node // of the shard, as believed at the start
+	started time.Time
+	timeout time.Duration
 
 	request   proto.Message
 	unfit     bool // the request could not be encoded
@@ -78,7 +78,7 @@ func (a *attempt) Value(key any) any {
 	return a.Context.Value(key)
 }
 
-// RelayedTo implements trunk.Listener.
+// RelayedTo implements mux.Listener.
 func (a *attempt) RelayedTo(leader string) { a.relayedTo = leader }
 
 // observer is the HTTP client of the generated code.
@@ -87,7 +87,7 @@ type observer struct{ http *http.Client }
 func (o observer) Do(req *http.Request) (*http.Response, error) {
 	a, ok := req.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
-		return o.send(req) // a probe, or the dial of a trunk
+		return o.send(req) // a probe, or the dial of a mux connection
 	}
 	// When a request cannot be encoded, Connect sends an empty one in its place.
 	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
@@ -134,7 +134,7 @@ func DefaultHTTP(c *tls.Config) *http.Client {
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8 * laneWidth,
-		// Nearly all calls go on trunks. An idle connection beside each would double a node's count.
+		// Nearly all calls go on mux connections. An idle connection beside each would double a node's count.
 		IdleConnTimeout: 3 * time.Second,
 	}}
 }
@@ -160,13 +160,13 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var failed *node
 	var last error
 	var reconnections int
-	patience, room := firstPatience, place{lane: r.lane(to)}
+	timeout, room := firstTimeout, place{lane: r.lane(to)}
 	defer room.leave()
 	for {
 		if err := room.take(ctx); err != nil {
 			return nil, unanswered(err, last)
 		}
-		a, err := r.begin(ctx, to, failed, patience)
+		a, err := r.begin(ctx, to, failed, timeout)
 		if err != nil {
 			return nil, unanswered(err, last)
 		}
@@ -196,7 +196,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			last = fmt.Errorf("%s: %w", a.node.url, cut)
 		}
 		if cut == errOverdue {
-			patience *= 2
+			timeout *= 2
 		}
 		// An overloaded leader is still the leader; a detour only adds work. And
 		// the call keeps its place, or newer ones would pass it for as long as that lasts.
@@ -234,8 +234,8 @@ func (r *Router) reconnect(since time.Time) {
 }
 
 // begin picks a node, and shows the attempt to the watch.
-func (r *Router) begin(ctx context.Context, to target, failed *node, patience time.Duration) (*attempt, error) {
-	a := &attempt{target: to, patience: patience}
+func (r *Router) begin(ctx context.Context, to target, failed *node, timeout time.Duration) (*attempt, error) {
+	a := &attempt{target: to, timeout: timeout}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {

@@ -4,14 +4,14 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 var _ api.TenantServiceClient = (*Router)(nil)
 
 // tenant is admin for TenantService.
 func tenant[Req, Resp any](m func(api.TenantServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
-	return func(c *trunk.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Tenants(), ctx, req) }
+	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Tenants(), ctx, req) }
 }
 
 // allShards is for a call that waits for every shard, and so says nothing about the node that has it.

@@ -31,7 +31,7 @@ const (
 	// A long call would lose minutes of work, so its node may be silent for this long.
 	goneAfter = 10 * time.Second
 	// With no evidence, an attempt gets this long. The next gets twice as long.
-	firstPatience = 4 * time.Second
+	firstTimeout = 4 * time.Second
 
 	probeTimeout = 3 * time.Second
 	refreshEvery = 30 * time.Second
@@ -99,7 +99,7 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			a.cancel(errFrozen)
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
 			a.cancel(errDeposed)
-		case age > a.patience:
+		case age > a.timeout:
 			a.cancel(errOverdue)
 		}
 	}

@@ -1,36 +1,7 @@
 // Command tidemark is the whole product: a node, a local cluster, the client
-// and the tools that measure and test them. A command has a file here,
-// which a few small subcommands share.
+// and the host's agent. Its commands are in internal/cli.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
+import "github.com/tidemark/tidemark/internal/cli"
 
-	"github.com/spf13/cobra"
-
-	"github.com/tidemark/tidemark/internal/version"
-)
-
-// root is the top command. Each command's file adds itself in an init.
-var root = &cobra.Command{
-	Use:           "tidemark",
-	Short:         "A snapshot repository for microVM sandboxes that reclaims storage while users keep working",
-	Version:       version.String(),
-	SilenceUsage:  true,
-	SilenceErrors: true,
-}
-
-func main() {
-	arrangeHelp()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	cmd, err := root.ExecuteContextC(ctx)
-	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("interrupted: %w", err)
-	}
-	stop()
-	os.Exit(reportExit(cmd, err))
-}
+func main() { cli.Main() }

@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/volume"
 )
 

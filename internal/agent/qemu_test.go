@@ -155,7 +155,7 @@ func TestQEMUGoesOnIfTheAgentIsKilledDuringThePause(t *testing.T) {
 	events, err := net.Dial("unix", q.events)
 	w.check(err)
 	defer events.Close()
-	w.check(events.SetDeadline(time.Now().Add(patience)))
+	w.check(events.SetDeadline(time.Now().Add(timeout)))
 	_, err = events.Write([]byte(`{"execute": "qmp_capabilities"}`))
 	w.check(err)
 	lines := bufio.NewReader(events)

@@ -16,8 +16,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/version"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/version"
 )
 
 // lowDiskBytes is the free space below which writes to volumes are about to fail.

@@ -26,14 +26,14 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/local/storetap"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 const (
 	page = 4096
 	mib  = 1 << 20
-	// patience bounds every wait for something that should happen.
-	patience = time.Minute
+	// timeout bounds every wait for something that should happen.
+	timeout = time.Minute
 	// moment is how long a test watches for something that should not happen.
 	moment = 500 * time.Millisecond
 )
@@ -68,7 +68,7 @@ func startWorld(t *testing.T, nodes int, wants security) *world {
 	secure := wants != open
 	agenttest.NeedFUSE(t)
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), 4*patience+*duration)
+	ctx, cancel := context.WithTimeout(context.Background(), 4*timeout+*duration)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx}
 	tap := &storetap.Tap{Download: func(out http.ResponseWriter, r *http.Request, store http.Handler) {
@@ -116,7 +116,7 @@ func (w *world) wantError(what string, err, want error) {
 
 func (w *world) eventually(what string, holds func() bool) {
 	w.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			w.Fatalf("waited in vain until %s", what)
 		}
@@ -164,7 +164,7 @@ func noise(size int) []byte {
 
 // tidemark runs a command against the cluster, and returns its output.
 func (w *world) tidemark(args ...string) (string, error) {
-	cmd := exec.CommandContext(w.ctx, localtest.Binary(w), args...)
+	cmd := exec.CommandContext(w.ctx, localtest.BinaryFor(w, args), args...)
 	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+w.TempDir(), "TIDEMARK_CREDENTIAL="+w.cluster.Admin())
 	output, err := cmd.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
@@ -400,7 +400,7 @@ func (p *pending) await() error {
 	p.w.Helper()
 	select {
 	case <-p.done:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		p.w.Fatalf("%s never ended", p.what)
 	}
 	return p.err

@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/panics"
 )
 
 const (
@@ -127,7 +127,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			results <- result{g, g.Wait()}
 		}
 	}()
-	var resting <-chan time.Time
+	var pausing <-chan time.Time
 	for l.order.Err() == nil {
 		grants := l.grants
 		fetched := l.fetched
@@ -154,17 +154,17 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.inFlight = false
 			// Waking a large group's callers takes as long as deciding for them did.
 			go l.order.Finish(r.group, r.err)()
-		case <-resting:
-			resting = nil
+		case <-pausing:
+			pausing = nil
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			l.share = 0 // decisions that failed are in no group, so no cut would free their share
-		} else if !l.inFlight && (resting == nil || l.full()) {
+		} else if !l.inFlight && (pausing == nil || l.full()) {
 			l.decideQueued(maxQueued)
 			if decisions, _ = l.order.Open(); decisions > 1 {
-				resting = time.After(gap(decisions))
+				pausing = time.After(gap(decisions))
 			}
 			cuts <- l.order.Cut()
 			l.inFlight, l.share = true, 0

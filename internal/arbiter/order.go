@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -126,11 +126,11 @@ func (o *Order) Cut() *Group {
 // Wait waits for the group's commit. It may be called from any goroutine, once.
 func (g *Group) Wait() error { return g.wait() }
 
-// Settle answers a group's decisions, given what Wait returned. Groups must
+// Complete answers a group's decisions, given what Wait returned. Groups must
 // be settled in the order of their cuts.
-func (o *Order) Settle(g *Group, err error) { o.Finish(g, err)() }
+func (o *Order) Complete(g *Group, err error) { o.Finish(g, err)() }
 
-// Finish is Settle, but leaves the answering to a function that any goroutine may call.
+// Finish is Complete, but leaves the answering to a function that any goroutine may call.
 func (o *Order) Finish(g *Group, err error) (answer func()) {
 	if err != nil {
 		o.Abandon(fmt.Errorf("%w after a commit failed: %v", ErrEnded, err))

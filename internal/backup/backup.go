@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -119,14 +119,14 @@ func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint
 	return group.Wait()
 }
 
-// storePatience bounds one request to the store.
-const storePatience = time.Minute
+// storeTimeout bounds one request to the store.
+const storeTimeout = time.Minute
 
 // create tries more than once, because one failure would cost the whole shard.
 // An object that exists is a part with the same bytes, or a manifest as good as this one.
 func create(ctx context.Context, s Store, name string, data []byte) (err error) {
-	for rest := time.Duration(0); rest < 4*time.Second && clock.Sleep(ctx, rest); rest = 2*rest + 200*time.Millisecond {
-		attempt, cancel := context.WithTimeout(ctx, storePatience)
+	for interval := time.Duration(0); interval < 4*time.Second && clock.Sleep(ctx, interval); interval = 2*interval + 200*time.Millisecond {
+		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
 		err = s.CreateOwn(attempt, name, data)
 		if cancel(); err == nil || errors.Is(err, store.ErrExists) {
 			return nil

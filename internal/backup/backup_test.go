@@ -11,12 +11,12 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -144,7 +144,7 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 			recovery.EnterEra(tx, era)
 			paused = tx.State.Paused
 			catalogtest.Own(tx)
-			recovery.FinishScan(tx) // an unsettled shard is not backed up
+			recovery.FinishScan(tx) // a recovering shard is not backed up
 			recovery.FinishRepair(tx, tx.State.Recovery.Version)
 		}))
 		if strings.Contains(paused, "forced") != want {

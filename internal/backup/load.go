@@ -103,7 +103,7 @@ func Verify(ctx context.Context, s Store, id string) (shards int, err error) {
 }
 
 func readPart(ctx context.Context, s Store, id string, shard ids.Shard, p part) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	name := partName(id, shard, p)
 	data, err := s.ReadOwn(ctx, name)

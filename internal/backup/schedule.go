@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // An Archive is a Store whose backups can be deleted.
@@ -37,7 +37,7 @@ func (s *Schedule) Newest() int64 { return s.newest.Load() }
 
 // Run works until ctx ends.
 func (s *Schedule) Run(ctx context.Context) {
-	for rest := time.Second; clock.Sleep(ctx, rest); rest = max(s.Every/20, time.Second) {
+	for interval := time.Second; clock.Sleep(ctx, interval); interval = max(s.Every/20, time.Second) {
 		if err := s.takeIfDue(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Error("the backup schedule has failed, and will try again", "error", err)
 		}
@@ -45,7 +45,7 @@ func (s *Schedule) Run(ctx context.Context) {
 }
 
 func (s *Schedule) takeIfDue(ctx context.Context) error {
-	listing, cancel := context.WithTimeout(ctx, storePatience)
+	listing, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	done, err := List(listing, s.Store)
 	if err != nil {
@@ -73,7 +73,7 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 
 // prune deletes the backups that began before one, and the remains of those that failed.
 func (s *Schedule) prune(ctx context.Context, before string) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*storePatience)
+	ctx, cancel := context.WithTimeout(ctx, 10*storeTimeout)
 	defer cancel()
 	// After an alarm or a restore, the operator may want an old one.
 	for shard := range uint32(s.Shards()) {

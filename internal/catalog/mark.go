@@ -18,8 +18,8 @@ type MarkPage struct {
 
 // Mark traces one page of layers. Every reference is a row under the layer
 // that it keeps, and layers form a forest, so a layer is out of reach of all
-// heads and holds exactly if every path down from it ends in a tip with no
-// reference. The mark finds those tips by reading three tables side by side,
+// heads and holds exactly if every path down from it ends in a leaf with no
+// reference. The mark finds those leaves by reading three tables side by side,
 // with no memory of other pages, and Condemn works up from them.
 //
 // Its reads are not from one moment, so it may be wrong either way (I5).
@@ -59,7 +59,7 @@ func unreferenced(v *schema.View, table byte, serials []uint64) []uint64 {
 	return append(left, serials...)
 }
 
-// Propose queues the tips that the full mark found, and returns the place of
+// Propose queues the leaves that the full mark found, and returns the place of
 // the last. While the collector is paused it does nothing, and returns 0.
 func (tx *Tx) Propose(tips []uint64) (place uint64) {
 	if tx.State.WhyPaused() != "" {

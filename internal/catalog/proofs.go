@@ -31,7 +31,7 @@ func (d Doomed) Layer() ids.Layer { return ids.Layer{Shard: d.shard, Serial: d.e
 func (d Doomed) Place() uint64 { return d.entry.Place }
 
 // Objects returns how many objects the layer may have. It returns 0 for a
-// stray, because then only the bucket can tell.
+// orphan, because then only the bucket can tell.
 func (d Doomed) Objects() int { return d.objects }
 
 // A Covered is the proof that a commit has reached the record in every bucket.

@@ -96,7 +96,7 @@ func (s *script) decide(f func(*catalog.Tx)) {
 		}
 	})
 	g := s.order.Cut()
-	s.order.Settle(g, g.Wait())
+	s.order.Complete(g, g.Wait())
 }
 
 // request makes the token, at the true time, when it is first named.

@@ -90,7 +90,7 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 }
 
 // DeleteSnapshot drops a head, if it is there. Holds on its chain stay. If
-// it may have a name, it returns the ticket that shard 0 must clear first (I11).
+// it may have a name, it returns the intent that shard 0 must clear first (I11).
 func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	s, err := tx.Snapshot(id)
 	if err != nil {

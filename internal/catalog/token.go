@@ -173,7 +173,7 @@ func (tx *Tx) ForwardExpired(token ids.Token) bool {
 	return token.UnixMilli() < tx.State.Horizon && !tx.Has(schema.TokenKey(token))
 }
 
-// DropForward drops the record of a forward that its other shard calls settled.
+// DropForward drops the record of a forward that its other shard calls recovered.
 func (tx *Tx) DropForward(token ids.Token) {
 	if k := schema.Table(schema.TableOldForward).Token(token); tx.Has(k) {
 		tx.DeleteRow(k)

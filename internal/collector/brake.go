@@ -4,19 +4,19 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
-	"github.com/tidemark/tidemark/internal/chore"
 )
 
-// Brake returns the chore that turns the engine's alarm, which is only in memory,
+// Brake returns the task that turns the engine's alarm, which is only in memory,
 // into a pause.
-func (c *Collector) Brake() chore.Chore {
-	return chore.Chore{Name: "heed alarms", Step: func(ctx context.Context) (time.Duration, error) {
+func (c *Collector) Brake() task.Task {
+	return task.Task{Name: "heed alarms", Step: func(ctx context.Context) (time.Duration, error) {
 		if c.Trouble() == nil {
-			return pollRest, nil
+			return pollInterval, nil
 		}
-		return slowRest / 4, c.do(ctx, c.heed)
+		return slowInterval / 4, c.do(ctx, c.heed)
 	}}
 }
 

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/synthetic"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -29,17 +29,17 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// littered is a bucket with a stray object.
+// littered is a bucket with an orphan object.
 type littered struct {
 	Store
 }
 
-var stray = ids.Layer{Serial: 1}
+var orphan = ids.Layer{Serial: 1}
 
 func (*littered) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
 	pages := make([]store.Listing, len(from))
-	if from[0].After.Serial < stray.Serial {
-		pages[0].Listed = []store.Listed{{ID: stray}}
+	if from[0].After.Serial < orphan.Serial {
+		pages[0].Listed = []store.Listed{{ID: orphan}}
 	}
 	return pages
 }
@@ -86,8 +86,8 @@ func withGarbage(t *testing.T, trouble error) *Collector {
 func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 	for _, name := range []string{"heed alarms", "condemn", "reconcile"} {
 		c := withGarbage(t, errors.New("replicas differ"))
-		chores := append(c.Chores(), c.Brake())
-		_, err := chores[slices.IndexFunc(chores, func(c chore.Chore) bool { return c.Name == name })].Step(t.Context())
+		tasks := append(c.Tasks(), c.Brake())
+		_, err := tasks[slices.IndexFunc(tasks, func(c task.Task) bool { return c.Name == name })].Step(t.Context())
 		must(t, err)
 		if paused := c.Arbiter.Committed().State().Paused; paused != "alarm: replicas differ" {
 			t.Errorf("after %s, the pause is %q", name, paused)

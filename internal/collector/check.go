@@ -53,7 +53,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		return err
 	}
 	failures := 0
-	for w := newWalk(c, 0, state); ctx.Err() == nil; {
+	for w := newBucketScan(c, 0, state); ctx.Err() == nil; {
 		page, err := w.next(ctx)
 		if err != nil {
 			failures++
@@ -66,7 +66,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		report.Layers += int64(page.layers)
 		report.Filler += int64(page.filler)
 		report.Objects += int64(page.objects)
-		report.Strays += int64(page.strays)
+		report.Strays += int64(page.orphans)
 		report.Unaccounted += int64(page.unaccounted)
 		if page.last {
 			return c.noteMissing(report)

@@ -11,10 +11,10 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -62,23 +62,23 @@ type Collector struct {
 }
 
 const (
-	// pollRest lets work gather into batches, and is the most that it waits
+	// pollInterval lets work gather into batches, and is the most that it waits
 	// to be noticed.
-	pollRest = 50 * time.Millisecond
-	// pageRest keeps a pass over all rows to about 100,000 layers a second,
+	pollInterval = 50 * time.Millisecond
+	// pageInterval keeps a pass over all rows to about 100,000 layers a second,
 	// which is a twentieth of a core.
-	pageRest = 8 * time.Millisecond
-	slowRest = time.Second
+	pageInterval = 8 * time.Millisecond
+	slowInterval = time.Second
 	// sweepers is how many batches of DELETEs may be under way.
 	sweepers = 8
-	// idleRest is that of a chore which is woken when it has work.
-	idleRest = time.Minute
+	// idleInterval is that of a task which is woken when it has work.
+	idleInterval = time.Minute
 )
 
-// Chores returns the collector's work. It is called once.
-func (c *Collector) Chores() []chore.Chore {
-	s := &sweep{Collector: c, condemned: chore.NewBell()}
-	chores := []chore.Chore{
+// Tasks returns the collector's work. It is called once.
+func (c *Collector) Tasks() []task.Task {
+	s := &sweep{Collector: c, condemned: task.NewNotifier()}
+	tasks := []task.Task{
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn},
 		{Name: "delete again", Step: s.deleteAgain},
@@ -89,12 +89,12 @@ func (c *Collector) Chores() []chore.Chore {
 		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},
-		{Name: "settle forwards", Step: (&settle{Collector: c}).step},
+		{Name: "settle forwards", Step: (&forwardExpirer{Collector: c}).step},
 	}
 	for range sweepers {
-		chores = append(chores, chore.Chore{Name: "delete", Step: s.deleteNext, Bell: s.condemned})
+		tasks = append(tasks, task.Task{Name: "delete", Step: s.deleteNext, Notifier: s.condemned})
 	}
-	return chores
+	return tasks
 }
 
 func (c *Collector) do(ctx context.Context, decide func(*catalog.Tx)) error {
@@ -106,17 +106,17 @@ func (c *Collector) ask(ctx context.Context, decide func(*catalog.Tx) bool) (boo
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) { return decide(tx), nil })
 }
 
-// restAfterPage returns how long a pass over all rows rests after a page that took so long
+// pauseAfterPage returns how long a pass over all rows rests after a page that took so long
 // to read. Where the disk or the processors are busy, it thus leaves them to the grants.
-func restAfterPage(took time.Duration) time.Duration {
+func pauseAfterPage(took time.Duration) time.Duration {
 	const factor, longest = 8, 250 * time.Millisecond
-	return min(max(pageRest, factor*took), longest)
+	return min(max(pageInterval, factor*took), longest)
 }
 
-// restUnless returns no rest if there is more to do.
-func restUnless(more bool, rest time.Duration) time.Duration {
+// pauseUnless returns no rest if there is more to do.
+func pauseUnless(more bool, interval time.Duration) time.Duration {
 	if more {
 		return 0
 	}
-	return rest
+	return interval
 }

@@ -11,7 +11,7 @@ import (
 
 // advance moves the horizon.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	return slowRest / 4, c.do(ctx, func(tx *catalog.Tx) {
+	return slowInterval / 4, c.do(ctx, func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
 		tx.AgeRecent(store.TransferLife.Milliseconds())
 	})
@@ -27,5 +27,5 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 		tombstones := expiry.ForgetTombstones(tx, c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 		return tokens || tombstones
 	})
-	return restUnless(more, slowRest/4), err
+	return pauseUnless(more, slowInterval/4), err
 }

@@ -32,7 +32,7 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	if page.Last == 0 {
 		maps.DeleteFunc(u.failedAt, func(shard ids.Shard, _ uint64) bool { return !slices.Contains(u.down, shard) })
 		u.after, u.down = 0, nil
-		return 4 * pollRest, view.Err()
+		return 4 * pollInterval, view.Err()
 	}
 	u.after = page.Last
 	var gone []catalog.DyingLink
@@ -82,33 +82,33 @@ func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
 	return err
 }
 
-// settle drops the records of forwards. One that went while the other shard
+// forwardExpirer drops the records of forwards. One that went while the other shard
 // could still answer for its token would give that token two results (I8).
-type settle struct {
+type forwardExpirer struct {
 	*Collector
 	after ids.Token
 }
 
-func (s *settle) step(ctx context.Context) (time.Duration, error) {
+func (s *forwardExpirer) step(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	forwards := view.OldForwards(s.after, s.Sizes.Batch)
 	if len(forwards) == 0 || view.Err() != nil {
 		s.after = ids.Token{}
-		return max(s.Config.TokenWindow/10, slowRest), view.Err()
+		return max(s.Config.TokenWindow/10, slowInterval), view.Err()
 	}
 	s.after = forwards[len(forwards)-1].Token
 	tokens := map[ids.Shard][][]byte{}
 	for _, f := range forwards {
 		tokens[f.To] = append(tokens[f.To], f.Token[:])
 	}
-	var settled [][]byte
+	var expired [][]byte
 	for _, shard := range slices.Sorted(maps.Keys(tokens)) {
 		// A shard that does not answer is asked again in the next pass.
-		reply, _ := s.Peers.SettleForwards(ctx, &api.SettleForwardsRequest{Shard: uint32(shard), Tokens: tokens[shard]})
-		settled = append(settled, reply.GetSettled()...)
+		reply, _ := s.Peers.ExpireForwards(ctx, &api.ExpireForwardsRequest{Shard: uint32(shard), Tokens: tokens[shard]})
+		expired = append(expired, reply.GetExpired()...)
 	}
 	return 0, s.do(ctx, func(tx *catalog.Tx) {
-		for _, token := range settled {
+		for _, token := range expired {
 			tx.DropForward(ids.Token(token))
 		}
 	})

@@ -25,23 +25,23 @@ type mark struct {
 
 func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	view := m.Arbiter.Committed()
-	// A tip stays a tip until its recheck. A mark that ran ahead of the rechecks
+	// A leaf stays a leaf until its recheck. A mark that ran ahead of the rechecks
 	// would fill their queue with copies, in front of the proposals that matter.
 	if view.StillProposed(m.queued) {
-		return pollRest, nil
+		return pollInterval, nil
 	}
 	if !m.resumed {
 		m.after = view.State().Mark.After
 	}
 	began := m.Clock.Monotonic()
 	page := view.Mark(m.after, m.Sizes.Page)
-	rest := restAfterPage(m.Clock.Monotonic() - began)
+	rest := pauseAfterPage(m.Clock.Monotonic() - began)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
 	m.resumed = true
-	for tips := range slices.Chunk(page.Leaves, m.Sizes.Batch) {
-		place, err := arbiter.Decide(ctx, m.Arbiter, arbiter.Background, func(tx *catalog.Tx) (uint64, error) { return tx.Propose(tips), nil })
+	for leaves := range slices.Chunk(page.Leaves, m.Sizes.Batch) {
+		place, err := arbiter.Decide(ctx, m.Arbiter, arbiter.Background, func(tx *catalog.Tx) (uint64, error) { return tx.Propose(leaves), nil })
 		if err != nil {
 			return 0, err
 		}
@@ -50,7 +50,7 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	next := page.Last
 	seen := m.unsaved + page.Seen
 	if page.Seen < m.Sizes.Page {
-		next, rest = 0, max(m.Config.MarkRest, pollRest)
+		next, rest = 0, max(m.Config.MarkRest, pollInterval)
 	}
 	if m.after == 0 || next == 0 || seen >= checkpointEvery*m.Sizes.Page {
 		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
@@ -72,8 +72,8 @@ func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error)
 	for after := uint64(0); ctx.Err() == nil; {
 		page := view.Mark(after, c.Sizes.Page)
 		report.Scanned += int64(page.Seen)
-		for _, tip := range page.Leaves {
-			for _, l := range inspect.Trace(view.View, tip, garbage) {
+		for _, leaf := range page.Leaves {
+			for _, l := range inspect.Trace(view.View, leaf, garbage) {
 				report.GarbageLayers++
 				report.GarbageBytes += l.Spec.Size
 				if len(report.Examples) < examples {

@@ -34,7 +34,7 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 			return time.Hour, view.Err() // the next recovery has an epoch of its own
 		}
 		if !recovery.MayScan(&state) {
-			return pollRest, nil
+			return pollInterval, nil
 		}
 		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
 		if view.Err() != nil {
@@ -107,39 +107,39 @@ func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, ve
 // an object is not there may be false (I13). It rests for longer after each pass.
 type lookAgain struct {
 	*Collector
-	after ids.Layer
-	known schema.Losses
-	rest  time.Duration
-	due   time.Duration // what is left of that rest
+	after    ids.Layer
+	known    schema.Losses
+	interval time.Duration
+	due      time.Duration // what is left of that rest
 }
 
 func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 	view := l.Arbiter.Committed()
 	losses := view.State().Losses
 	if losses.Missing+losses.Alarms == 0 || view.Err() != nil {
-		return slowRest, view.Err()
+		return slowInterval, view.Err()
 	}
 	if losses != l.known {
 		l.known = losses
-		l.rest = 0
+		l.interval = 0
 		l.due = 0
 	}
 	if l.due > 0 {
-		l.due -= slowRest
-		return slowRest, nil
+		l.due -= slowInterval
+		return slowInterval, nil
 	}
 	next, err := l.recheck(ctx, l.after)
 	l.after = next
 	if next != (ids.Layer{}) {
 		return 0, err
 	}
-	l.due = l.rest
-	l.rest = min(l.rest+slowRest, l.Config.ReconcileRest)
-	return slowRest, err
+	l.due = l.interval
+	l.interval = min(l.interval+slowInterval, l.Config.ReconcileRest)
+	return slowInterval, err
 }
 
 // recheck asks about one page of the missing layers. It returns where to go on, which
-// is zero at the end. Package settle asks about those of other shards.
+// is zero at the end. Package recoverer asks about those of other shards.
 func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
 	view := c.Arbiter.Committed()
 	missing := recovery.MissingLayers(view.View, after, lookAtOnce)

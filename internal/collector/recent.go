@@ -14,24 +14,24 @@ const recentPasses = 5
 // whole of a big bucket takes far longer than the hour in which it should go (P4).
 type reconcileRecent struct {
 	*Collector
-	walk *walk
+	bucketScan *bucketScan
 }
 
 func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
-	rest := max(r.Config.ReconcileRest/recentPasses, slowRest)
-	if r.walk == nil {
+	interval := max(r.Config.ReconcileRest/recentPasses, slowInterval)
+	if r.bucketScan == nil {
 		view := r.Arbiter.Committed()
 		state := view.State()
 		// A young shard has few objects, and the pass over all of them is quick.
 		if state.Recent.From == 0 || state.Serving() != nil || !state.Recovery.Scanned() {
-			return rest, view.Err()
+			return interval, view.Err()
 		}
-		r.walk = newWalk(r.Collector, state.Recent.From-1, state)
+		r.bucketScan = newBucketScan(r.Collector, state.Recent.From-1, state)
 	}
-	page, err := r.walk.next(ctx)
+	page, err := r.bucketScan.next(ctx)
 	if err != nil || !page.last {
-		return pageRest, err
+		return pageInterval, err
 	}
-	r.walk = nil
-	return rest, nil
+	r.bucketScan = nil
+	return interval, nil
 }

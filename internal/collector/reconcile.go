@@ -7,14 +7,14 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
-// reconcile compares the rows with the bucket, over and over. It has strays adopted,
+// reconcile compares the rows with the bucket, over and over. It has orphans adopted,
 // such as a PUT that landed after its layer was deleted, and it finds the objects
 // that are unaccounted for and the layers that are missing (I13).
 type reconcile struct {
 	*Collector
-	walk  *walk
-	pages int
-	seen  int
+	bucketScan *bucketScan
+	pages      int
+	seen       int
 }
 
 func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
@@ -24,29 +24,29 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	if state.Serving() != nil || !state.Recovery.Scanned() {
-		return 4 * pollRest, nil
+		return 4 * pollInterval, nil
 	}
-	if r.walk == nil {
-		r.walk = newWalk(r.Collector, state.Reconcile.After, state)
+	if r.bucketScan == nil {
+		r.bucketScan = newBucketScan(r.Collector, state.Reconcile.After, state)
 	}
-	page, err := r.walk.next(ctx)
+	page, err := r.bucketScan.next(ctx)
 	if err != nil {
 		return 0, err
 	}
 	r.pages++
 	r.seen += page.objects
 	if !page.last && r.pages%checkpointEvery != 1 {
-		return page.rest, nil
+		return page.interval, nil
 	}
-	after := r.walk.after
+	after := r.bucketScan.after
 	seen := r.seen
-	rest := page.rest
+	rest := page.interval
 	r.seen = 0
 	if page.last {
-		r.walk = nil
+		r.bucketScan = nil
 		r.pages = 0
 		after = 0
-		rest = max(r.Config.ReconcileRest, pollRest)
+		rest = max(r.Config.ReconcileRest, pollInterval)
 	}
 	return rest, r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
 }

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -36,9 +36,9 @@ type readFunc func(context.Context, []schema.Layer) (catalog.Verdicts, error)
 
 const (
 	// denialsForLoss is how often in a row the store must deny a layer before
-	// it is reported, and denialRest how long the scrub waits in between.
+	// it is reported, and denialInterval how long the scrub waits in between.
 	denialsForLoss = 3
-	denialRest     = 2 * time.Second
+	denialInterval = 2 * time.Second
 	// maxUnanswered is how many tries in a row may get nowhere before a layer is passed over.
 	maxUnanswered = 10
 	// readTimeout ends one try. The store keeps the progress of a long read.
@@ -173,24 +173,24 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 	return nil
 }
 
-// Chores returns the two passes of the background scrub. Reading the ends of
+// Tasks returns the two passes of the background scrub. Reading the ends of
 // objects is cheap, so that pass comes round far sooner than the other.
-func (s *Scrubber) Chores() []chore.Chore {
-	chores := []chore.Chore{
+func (s *Scrubber) Tasks() []task.Task {
+	tasks := []task.Task{
 		{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step},
 		{Name: "try unreadable layers again", Step: s.retryUnreadable},
 	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(schema.Layer) float64 { return 1 / rate }}
-		chores = append(chores, chore.Chore{Name: "scrub the ends of objects", Step: pass.step})
+		tasks = append(tasks, task.Task{Name: "scrub the ends of objects", Step: pass.step})
 	}
 	if rate := s.Config.ScrubMiB; rate > 0 {
 		// A small layer counts as 1 MiB, which bounds the rate of requests.
 		cost := func(l schema.Layer) float64 { return max(float64(l.Spec.Size)/(1<<20), 1) / rate }
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadAll, cost: cost}
-		chores = append(chores, chore.Chore{Name: "scrub whole layers", Step: pass.step})
+		tasks = append(tasks, task.Task{Name: "scrub whole layers", Step: pass.step})
 	}
-	return chores
+	return tasks
 }
 
 // reread goes round the layers that were reported lost. The store's denials may have
@@ -205,7 +205,7 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	missing := recovery.MissingLayers(view.View, r.after, 1)
 	if len(missing) == 0 {
 		r.after = ids.Layer{}
-		return max(r.Config.ReconcileRest/10, slowRest), view.Err()
+		return max(r.Config.ReconcileRest/10, slowInterval), view.Err()
 	}
 	id := missing[0]
 	layer, err := view.Layer(id)
@@ -219,7 +219,7 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	}
 	r.after = id
 	if !verdicts[id] {
-		return pollRest, nil
+		return pollInterval, nil
 	}
 	return 0, r.do(ctx, func(tx *catalog.Tx) { recovery.ReportIntact(tx, id) })
 }
@@ -259,7 +259,7 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 		s.Log.Warn("the scrub could not read a layer, and goes on without it", "layer", p.layer.ID, "error", p.err)
 		s.unreadable.add(*p, s.read)
 	case !p.intact:
-		return denialRest, nil
+		return denialInterval, nil
 	}
 	s.current = nil
 	return time.Duration(s.cost(p.layer) * float64(time.Second)), nil
@@ -274,10 +274,10 @@ func (s *scrub) turnPage() (time.Duration, error) {
 		s.begun = true
 	}
 	if s.ending {
-		rest := restUnless(!s.whole, max(s.Config.ReconcileRest, pollRest))
+		interval := pauseUnless(!s.whole, max(s.Config.ReconcileRest, pollInterval))
 		s.ending = false
 		s.whole = true
-		return rest, nil
+		return interval, nil
 	}
 	layers, last, err := s.storedLayers(s.after)
 	if err != nil {
@@ -286,5 +286,5 @@ func (s *scrub) turnPage() (time.Duration, error) {
 	s.page = layers
 	s.after = last
 	s.ending = last == 0
-	return pollRest, nil
+	return pollInterval, nil
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/chore"
 )
 
 // deleteTimeout frees a sweeper whose batch gets no reply.
@@ -21,7 +21,7 @@ const deleteTimeout = 15 * time.Second
 // order, as fast as commits and DELETEs allow.
 type sweep struct {
 	*Collector
-	condemned chore.Bell
+	condemned task.Notifier
 	checked   uint64 // the last place in the queue of proposals
 
 	mu      sync.Mutex
@@ -36,7 +36,7 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	proposals := view.Proposals(schema.From(s.checked), s.Sizes.Batch)
 	if len(proposals) == 0 || view.Err() != nil {
-		return pollRest, view.Err()
+		return pollInterval, view.Err()
 	}
 	type outcome struct{ done, proposedParents bool }
 	result, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (outcome, error) {
@@ -46,11 +46,11 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 		return outcome{done, tx.State.NextSerial() > before}, nil
 	})
 	if !result.done {
-		return slowRest, err
+		return slowInterval, err
 	}
 	s.checked = proposals[len(proposals)-1].Place()
-	s.condemned.Ring()
-	return restUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollRest), nil
+	s.condemned.Notify()
+	return pauseUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollInterval), nil
 }
 
 // deleteNext gives each entry of the delete queue its first try.
@@ -65,9 +65,9 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	case page.Last != 0:
 		return 0, nil // they all wait for their children
 	case page.Uncovered:
-		return pollRest, nil
+		return pollInterval, nil
 	default:
-		return idleRest, view.Err()
+		return idleInterval, view.Err()
 	}
 	// A lost reply would cost each layer of a deep chain seconds in deleteAgain.
 	if s.delete(ctx, doomed) == nil {
@@ -96,7 +96,7 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 		doomed = page.Doomed
 	}
 	if len(doomed) > 0 || len(s.deleted) > 0 {
-		s.condemned.Ring() // there may be work for another sweeper
+		s.condemned.Notify() // there may be work for another sweeper
 	}
 	// Siblings name the same parent, and a batch that repeats a key can crash Ceph's gateway.
 	slices.SortFunc(doomed, func(a, b catalog.Doomed) int { return cmp.Compare(a.Place(), b.Place()) })
@@ -113,14 +113,14 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 		s.again = schema.Span{Through: s.aged}
 		s.aged = s.taken
 		s.mu.Unlock()
-		s.condemned.Ring() // in case a pause has ended, or a stray was adopted
-		return slowRest, view.Err()
+		s.condemned.Notify() // in case a pause has ended, or an orphan was adopted
+		return slowInterval, view.Err()
 	}
 	s.again.After = page.Last
 	if len(page.Doomed) == 0 {
 		return 0, nil
 	}
-	defer s.condemned.Ring() // for their parents
+	defer s.condemned.Notify() // for their parents
 	return 0, s.delete(ctx, page.Doomed)
 }
 

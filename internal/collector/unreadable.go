@@ -59,7 +59,7 @@ func (u *unreadable) next(l unreadableLayer, stays bool) {
 func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
 	l, found := s.unreadable.first()
 	if !found {
-		return slowRest, nil
+		return slowInterval, nil
 	}
 	view := s.Arbiter.Committed()
 	row, err := view.Layer(l.layer.ID)
@@ -77,7 +77,7 @@ func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
 	}
 	stays := needed && !l.intact && !l.lost()
 	s.unreadable.next(l, stays)
-	return restUnless(!stays, denialRest), nil
+	return pauseUnless(!stays, denialInterval), nil
 }
 
 // Problems returns what status should say about layers that cannot be read.

@@ -137,7 +137,8 @@ type Collector struct {
 	ScrubMiB    float64 `toml:"scrub_mib_per_second"`
 }
 
-// Testing has the switches that benchmarks and fault tests need.
+// Testing has the switches that benchmarks and fault tests need. Only
+// tidemark-lab accepts them.
 type Testing struct {
 	// Filler lets an admin load rows that have no objects.
 	Filler bool `toml:"filler,omitempty"`
@@ -271,8 +272,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("ballast_mib: use 1 to 1024")
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
-	case len(n.Stores) < 1 || len(n.Stores) > ids.Spreads:
-		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url and bucket", ids.Spreads)
+	case len(n.Stores) < 1 || len(n.Stores) > ids.HashPrefixes:
+		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url and bucket", ids.HashPrefixes)
 	case n.Collector.ScrubLayers < 0 || n.Collector.ScrubMiB < 0:
 		return fmt.Errorf("collector.scrub_layers_per_second and scrub_mib_per_second: use 0 or more")
 	case n.Collector.KeepDeletions < 0:

@@ -88,7 +88,7 @@ func findField(table reflect.Value, name string) (reflect.Value, bool) {
 func element(list reflect.Value, name string) (reflect.Value, string) {
 	digits, rest, _ := strings.Cut(name, "_")
 	number, err := strconv.Atoi(digits)
-	if err != nil || number < 1 || number > ids.Spreads {
+	if err != nil || number < 1 || number > ids.HashPrefixes {
 		number = 1
 		rest = name
 	}

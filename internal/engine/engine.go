@@ -9,7 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -98,9 +98,9 @@ type Engine interface {
 	Nodes() []string
 	Shards() int
 
-	// SetDuty drains or removes a node, or puts it back, and returns the shards
+	// SetNodeState drains or removes a node, or puts it back, and returns the shards
 	// that it still has replicas of. A refusal wraps cluster.ErrRefused.
-	SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error)
+	SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error)
 
 	// SetFitness says how fit this node is to lead. The engine moves its shards to
 	// fitter nodes if there are any, and gives it none for balance while it is impaired.

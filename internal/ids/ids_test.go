@@ -52,20 +52,20 @@ func TestOnlyTheSecretSignsAHolder(t *testing.T) {
 
 func TestKeysSpreadEvenlyAndSortBySerial(t *testing.T) {
 	const each = 1000
-	var counts [Spreads]int
-	var last [Spreads]string
-	for serial := range uint64(each * Spreads) {
+	var counts [HashPrefixes]int
+	var last [HashPrefixes]string
+	for serial := range uint64(each * HashPrefixes) {
 		l := Layer{1, 1<<52 + serial}
 		key := Repository("r").Key(l)
-		if key <= last[l.Spread()] {
-			t.Fatalf("%s is not after %s", key, last[l.Spread()])
+		if key <= last[l.HashPrefix()] {
+			t.Fatalf("%s is not after %s", key, last[l.HashPrefix()])
 		}
-		last[l.Spread()] = key
-		counts[l.Spread()]++
+		last[l.HashPrefix()] = key
+		counts[l.HashPrefix()]++
 	}
-	for spread, n := range counts {
+	for hashPrefix, n := range counts {
 		if n < each*9/10 || n > each*11/10 {
-			t.Errorf("spread %d has %d keys, want about %d", spread, n, each)
+			t.Errorf("spread %d has %d keys, want about %d", hashPrefix, n, each)
 		}
 	}
 }

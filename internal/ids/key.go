@@ -9,12 +9,12 @@ import (
 // A Repository is the random name that a repository got when it was made.
 type Repository string
 
-// Spreads is how many key prefixes a shard's objects are spread over, because
+// HashPrefixes is how many key prefixes a shard's objects are spread over, because
 // S3 limits the request rate of each prefix.
-const Spreads = len(alphabet)
+const HashPrefixes = len(alphabet)
 
-// Spread returns which of its shard's prefixes the layer's object is under.
-func (l Layer) Spread() int {
+// HashPrefix returns which of its shard's prefixes the layer's object is under.
+func (l Layer) HashPrefix() int {
 	const goldenRatio = 0x9e3779b97f4a7c15 // scatters consecutive serials evenly
 	return int(l.Serial * goldenRatio >> 59)
 }
@@ -29,18 +29,18 @@ func (r Repository) appendShard(b []byte, shard Shard) []byte {
 
 // Prefix returns the start of the keys of one shard and spread. Under it,
 // keys sort by serial.
-func (r Repository) Prefix(shard Shard, spread int) string {
-	return string(r.AppendPrefix(nil, shard, spread))
+func (r Repository) Prefix(shard Shard, hashPrefix int) string {
+	return string(r.AppendPrefix(nil, shard, hashPrefix))
 }
 
 // AppendPrefix appends Prefix to b.
-func (r Repository) AppendPrefix(b []byte, shard Shard, spread int) []byte {
-	return append(r.appendShard(b, shard), alphabet[spread], '/')
+func (r Repository) AppendPrefix(b []byte, shard Shard, hashPrefix int) []byte {
+	return append(r.appendShard(b, shard), alphabet[hashPrefix], '/')
 }
 
 // Key returns the key of the layer's first object, which for most is the only one.
 func (r Repository) Key(l Layer) string {
-	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.Spread())))
+	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.HashPrefix())))
 }
 
 // MaxParts is the most objects that one layer can have.
@@ -67,4 +67,4 @@ func (r Repository) ParseKey(key string) (Layer, bool) {
 }
 
 // Bucket returns which of a repository's n buckets has the layer's objects.
-func (l Layer) Bucket(n int) int { return l.Spread() % n }
+func (l Layer) Bucket(n int) int { return l.HashPrefix() % n }

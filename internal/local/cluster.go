@@ -18,10 +18,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 const bucket = "tidemark"
@@ -31,7 +31,9 @@ const bucket = "tidemark"
 type Options struct {
 	// Binary is the tidemark program. It defaults to the running one.
 	Binary string
-	Dir    string
+	// NodeBinary, if set, chooses the program of each node by its configuration.
+	NodeBinary func(config.Node) string
+	Dir        string
 
 	Nodes, Shards, Stores int
 	// Port is the first store's. Nodes count up from it, and other stores down.
@@ -211,6 +213,9 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(i, &settings)
+	}
+	if c.options.NodeBinary != nil {
+		p.Command[0] = c.options.NodeBinary(settings)
 	}
 	return settings.Save(p.Config)
 }

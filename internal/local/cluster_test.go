@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 

@@ -10,12 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidemark/tidemark/internal/clusterfile"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/keyring"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/local/localpg"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 )
 
 // The shape of a new cluster, where Options do not say.
@@ -99,8 +99,8 @@ func newPlan(o Options, held ports) (plan, error) {
 		return plan{}, errors.New("nodes: use 1 or more")
 	case p.Shards < 1 || p.Shards > ids.MaxShards:
 		return plan{}, fmt.Errorf("shards: use 1 to %d", ids.MaxShards)
-	case stores < 1 || stores > ids.Spreads:
-		return plan{}, fmt.Errorf("stores: use 1 to %d", ids.Spreads)
+	case stores < 1 || stores > ids.HashPrefixes:
+		return plan{}, fmt.Errorf("stores: use 1 to %d", ids.HashPrefixes)
 	case p.Port != 0 && (p.Port < stores || p.Port+p.Founders > 65535):
 		return plan{}, fmt.Errorf("port: use %d to %d", stores, 65535-p.Founders)
 	}

@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/clusterfile"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
+	"github.com/tidemark/tidemark/internal/local/clusterfile"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // stopGrace is how long Stop waits before it kills.

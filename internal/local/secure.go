@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidemark/tidemark/internal/certs"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 const authorityName = "certs"

@@ -8,19 +8,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// generationRest is how often a node looks for a restore.
-const generationRest = 2 * time.Second
+// generationInterval is how often a node looks for a restore.
+const generationInterval = 2 * time.Second
 
 // watchGeneration ends the node once a restore has handed the repository to another
 // cluster, in case the operator has left this one running, so that it acknowledges no
 // more that the new cluster will not have.
 func (n *node) watchGeneration(ctx context.Context) error {
-	for clock.Sleep(ctx, generationRest) {
+	for clock.Sleep(ctx, generationInterval) {
 		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := n.layers.CheckGeneration(ask)
 		if cancel(); errors.Is(err, store.ErrForeign) {

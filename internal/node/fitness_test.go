@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/keyring"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/store"
 )
 

@@ -25,11 +25,11 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/node"
-	"github.com/tidemark/tidemark/internal/panics"
 )
 
 // FuzzEveryCall sends any request, as protobuf and as JSON, to any call of any

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/keyring"
-	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/security/proof"
 )
 
 // openKeyring waits for the root keys. It comes before the engine, so that no shard

@@ -13,17 +13,17 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/recoverer"
 	"github.com/tidemark/tidemark/internal/server"
-	"github.com/tidemark/tidemark/internal/settle"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/internal/watch"
 )
 
 // cachedRows takes about 4 MB for each shard that the node leads.
@@ -32,14 +32,14 @@ const cachedRows = 1 << 13
 // lead takes one epoch after another, for as long as the engine says to try.
 // Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
-	for rest := time.Duration(0); clock.Sleep(ctx, rest); {
+	for interval := time.Duration(0); clock.Sleep(ctx, interval); {
 		began := time.Now()
 		if err := n.runEpoch(ctx, id, rows); ctx.Err() == nil {
 			n.log.Warn("the epoch has ended", "shard", id, "error", err)
 			n.noteEpochError(id, err)
 		}
-		if rest = min(2*rest+10*time.Millisecond, time.Second); time.Since(began) > time.Second {
-			rest = 0
+		if interval = min(2*interval+10*time.Millisecond, time.Second); time.Since(began) > time.Second {
+			interval = 0
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
-		Settler: &settle.Shard{
+		Recoverer: &recoverer.Shard{
 			ID: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(),
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
@@ -101,9 +101,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		n.keepBackups(ctx, group, local)
 		n.serveTenants(ctx, group, local, log)
 		defer n.router.Lead(local)()
-		chore.Run(ctx, log, slices.Concat(
-			owner.Chores(), local.Chores(collector.DefaultSizes.Batch), local.Settler.Chores(),
-			local.Collector.Chores(), local.Scrubber.Chores(), []chore.Chore{local.Collector.Brake()},
+		task.Run(ctx, log, slices.Concat(
+			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
+			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake()},
 		))
 		return nil
 	})
@@ -114,9 +114,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 // leave has each shard that loses its majority with this node write a final record.
 // If one cannot, the node stops all the same, and that shard's next start takes longer.
 func (n *node) leave(ctx context.Context) {
-	const patience = 3 * time.Second
+	const timeout = 3 * time.Second
 	shards := n.engine.Leave(ctx)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, id := range shards {
@@ -132,14 +132,14 @@ func (n *node) leave(ctx context.Context) {
 
 // watchHosts gives shard 0 its watch, and starts the fence agent's rounds.
 func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *server.Local) {
-	hosts := n.config.Hosts
-	local.Watch = watch.New(local.Arbiter, &n.clock, hosts, n.log)
+	hostList := n.config.Hosts
+	local.Watch = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
 	group.Go(func() error {
-		chore.Run(ctx, n.log, local.Watch.Chores())
+		task.Run(ctx, n.log, local.Watch.Tasks())
 		return nil
 	})
-	if agent := watch.NewAgent(hosts.FenceAgent); agent != nil {
-		fencer := &watch.Fencer{Watch: local.Watch, Config: hosts.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
+	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {
+		fencer := &hosts.Fencer{Detector: local.Watch, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
 		group.Go(func() error {
 			fencer.Run(ctx)
 			return nil

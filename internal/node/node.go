@@ -16,21 +16,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/access"
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
-	"github.com/tidemark/tidemark/internal/fair"
-	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/keyring"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/server"
-	"github.com/tidemark/tidemark/internal/socket"
+	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/server/fair"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/transport/socket"
 )
 
 type node struct {
@@ -42,14 +42,14 @@ type node struct {
 	engine engine.Engine
 	router *server.Router
 	health health.Registry
-	hosts  access.HostList
+	hosts  auth.HostList
 
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]
 
 	// These are nil on a node without authentication.
 	credential *certs.Credential
-	guard      *access.Guard
+	guard      *auth.Guard
 	governor   *fair.Governor
 }
 
@@ -92,7 +92,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Clock = &n.clock
 	n.router.Proofs = proofs
 	if n.credential != nil {
-		n.guard = access.New(access.Options{
+		n.guard = auth.New(auth.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 		})
 		n.governor = fair.NewGovernor()
@@ -128,7 +128,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error {
-		chore.Run(ctx, log, followHosts)
+		task.Run(ctx, log, followHosts)
 		return nil
 	})
 	return group.Wait()
@@ -161,8 +161,8 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 // listenSoon waits a little for an address that is in use. A node that has just been killed
 // keeps its address until the system has freed its memory, which can take a second.
 func listenSoon(ctx context.Context, address string) (net.Listener, error) {
-	const patience, pause = 3 * time.Second, 20 * time.Millisecond
-	deadline := time.Now().Add(patience)
+	const timeout, pause = 3 * time.Second, 20 * time.Millisecond
+	deadline := time.Now().Add(timeout)
 	for {
 		listener, err := socket.Listen(ctx, address)
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/access"
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/auth"
 )
 
 func (n *node) loadCredential() (err error) {
@@ -26,7 +26,7 @@ func (n *node) loadCredential() (err error) {
 // returns the way to run it.
 func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Listener) error) {
 	if n.credential == nil {
-		s.Handler = access.ProtectOpen(s.Handler, append(n.config.Aliases, n.config.Host()))
+		s.Handler = auth.ProtectOpen(s.Handler, append(n.config.Aliases, n.config.Host()))
 		return s.Serve
 	}
 	s.Handler = n.hangUpAfterRenewal(n.guard.Protect(s.Handler))

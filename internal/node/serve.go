@@ -13,12 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/access"
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/limit"
-	"github.com/tidemark/tidemark/internal/panics"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
 const (
@@ -57,7 +57,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		// Close does not reach upgraded connections.
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return access.ConnContext(limit.ConnContext(ctx, c), c)
+			return auth.ConnContext(limit.ConnContext(ctx, c), c)
 		},
 	}
 	defer context.AfterFunc(ctx, func() { s.Close() })()

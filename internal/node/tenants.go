@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/access"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/quota"
-	"github.com/tidemark/tidemark/internal/retention"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/server"
+	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/tenancy/quota"
+	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 // serveTenants gives a shard its quotas and its retention, and starts their work.
@@ -22,7 +22,7 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 	local.HostOf = n.hostOf
 	local.Retention = &retention.Worker{
 		Shard: local.ID, Arbiter: local.Arbiter, Cluster: n.router.Peers(), Now: n.router.Clocks().Now,
-		Sizes: retention.DefaultSizes, Rest: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,
+		Sizes: retention.DefaultSizes, Interval: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,
 	}
 	group.Go(func() error {
 		local.Accountant.Run(ctx, log)
@@ -35,14 +35,14 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 }
 
 // openHostList gives the node its copy of the holders' hosts, and returns the work that this needs.
-func (n *node) openHostList() []chore.Chore {
+func (n *node) openHostList() []task.Task {
 	if n.guard != nil {
 		n.hosts = n.guard.HostList()
 		return nil
 	}
-	hosts, follow := access.NewHostList(n.router.Catalog())
+	hosts, follow := auth.NewHostList(n.router.Catalog())
 	n.hosts = hosts
-	return []chore.Chore{follow}
+	return []task.Task{follow}
 }
 
 // hostOf returns the host that a holder's open uploads count against. A checkpoint must not
@@ -51,8 +51,8 @@ func (n *node) hostOf(ctx context.Context, holder uint32) string {
 	if host, known := n.hosts.Known(holder); known {
 		return host
 	}
-	const patience = 250 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	host, err := n.hosts.Of(ctx, holder)
 	if err != nil {

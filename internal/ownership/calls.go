@@ -98,7 +98,7 @@ func (o *Owner) reason() error {
 }
 
 // EnsureRecord returns once the buckets have a record of this shard, whichever history's
-// it is. It does not wait for one that has gone missing, which only a takeover can mend.
+// it is. It does not wait for one that has gone missing, which only a takeover can repair.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
@@ -154,7 +154,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 		o.stoppedAt = o.Clock.Monotonic()
 	}
 	o.mu.Unlock()
-	o.Ask() // so that the chore notices if the shard runs on
+	o.Ask() // so that the task notices if the shard runs on
 	reply, err := decide(ctx, o, func(tx *catalog.Tx) (*api.WriteFinalRecordResponse, error) {
 		recovery.StopGranting(tx)
 		return &api.WriteFinalRecordResponse{}, nil

@@ -14,9 +14,9 @@ import (
 // claim gets the shard a block of serials, and shard 0 one of holder numbers,
 // whenever they are due (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
-	const rest = 200 * time.Millisecond
+	const interval = 200 * time.Millisecond
 	if !o.rightBuckets.Load() {
-		return rest, nil // without a block, the epoch puts no layer in a copy of the bucket
+		return interval, nil // without a block, the epoch puts no layer in a copy of the bucket
 	}
 	// A request that hangs is given up before the callers who wait for it do.
 	ctx, cancel := context.WithTimeout(ctx, DefaultPeriod)
@@ -32,7 +32,7 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
 		return 0, o.claimHolders(ctx, lowest)
 	}
-	return rest, nil
+	return interval, nil
 }
 
 func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool) (err error) {
@@ -55,9 +55,9 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 // layer. The claims make that needless, unless somebody has deleted them.
 func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, error) {
 	for {
-		from := make([]store.Cursor, ids.Spreads)
-		for spread := range from {
-			from[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: schema.FirstSerial(lowest) - 1}, Spread: spread}
+		from := make([]store.Cursor, ids.HashPrefixes)
+		for hashPrefix := range from {
+			from[hashPrefix] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: schema.FirstSerial(lowest) - 1}, HashPrefix: hashPrefix}
 		}
 		above := lowest
 		for _, page := range o.Store.ListEach(ctx, from) {

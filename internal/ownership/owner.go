@@ -15,11 +15,11 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/chore"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -68,8 +68,8 @@ type Options struct {
 // An Owner works for one epoch of one shard.
 type Owner struct {
 	Options
-	asked, claims, polls chore.Bell
-	hasBlock             bool        // it belongs to the chore that claims
+	asked, claims, polls task.Notifier
+	hasBlock             bool        // it belongs to the task that claims
 	wroteFinal           atomic.Bool // a final record of this epoch is in every bucket
 	rightBuckets         atomic.Bool // the records have been read in this epoch, and were not stale
 
@@ -87,19 +87,19 @@ type Owner struct {
 	waitBegan time.Duration // as if all of its time had been in this epoch
 }
 
-// New returns an owner that does nothing until its chores run.
+// New returns an owner that does nothing until its tasks run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, writtenAt: now, asked: chore.NewBell(), claims: chore.NewBell(), polls: chore.NewBell()}
+	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), polls: task.NewNotifier()}
 }
 
-// Chores returns the owner's work.
-func (o *Owner) Chores() []chore.Chore {
-	return []chore.Chore{
-		{Name: "write the ownership record", Step: o.keepRecord, Bell: o.asked},
-		{Name: "claim IDs", Step: o.claim, Bell: o.claims},
-		{Name: "poll the shards and search for lost commits", Step: o.poll, Bell: o.polls},
+// Tasks returns the owner's work.
+func (o *Owner) Tasks() []task.Task {
+	return []task.Task{
+		{Name: "write the ownership record", Step: o.keepRecord, Notifier: o.asked},
+		{Name: "claim IDs", Step: o.claim, Notifier: o.claims},
+		{Name: "poll the shards and search for lost commits", Step: o.poll, Notifier: o.polls},
 	}
 }
 
@@ -115,7 +115,7 @@ func (o *Owner) Ask() {
 	o.mu.Lock()
 	o.wanted = true
 	o.mu.Unlock()
-	o.asked.Ring()
+	o.asked.Notify()
 }
 
 var errNotStopped = errors.New("the shard wrote a final record, and then did not stop")
@@ -201,9 +201,9 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, err)
 	if errors.Is(err, recovery.ErrMustWait) {
-		o.polls.Ring()
+		o.polls.Notify()
 	}
-	o.claims.Ring() // a claim waits for this verdict
+	o.claims.Notify() // a claim waits for this verdict
 	if err != nil {
 		return catalog.Covered{}, err
 	}
@@ -213,7 +213,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	if write.Final {
 		o.wroteFinal.Store(true)
 	}
-	defer o.claims.Ring() // and at founding, for the write
+	defer o.claims.Notify() // and at founding, for the write
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })
 }
 

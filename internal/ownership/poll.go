@@ -54,10 +54,10 @@ func (o *Owner) search(ctx context.Context, own schema.Ownership) error {
 	if own.Unissued != 0 {
 		return o.listBucket(ctx, own.Unissued)
 	}
-	answer := &api.SettleShardResponse{}
+	answer := &api.RecoverShardResponse{}
 	var err error
 	if poll := own.Wait.Poll; poll.Shard != uint32(o.Shard) {
-		answer, err = o.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: poll.Shard, RepeatPinsOn: new(uint32(o.Shard)), From: []byte(poll.Page)})
+		answer, err = o.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: poll.Shard, RepeatPinsOn: new(uint32(o.Shard)), From: []byte(poll.Page)})
 	}
 	if err != nil {
 		return err
@@ -83,9 +83,9 @@ func (o *Owner) listBucket(ctx context.Context, unissued uint64) error {
 
 // firstListed returns the lowest serial, from one on, that has an object in a listing, or 0.
 func (o *Owner) firstListed(ctx context.Context, from uint64) (lowest uint64, _ error) {
-	cursors := make([]store.Cursor, ids.Spreads)
-	for spread := range cursors {
-		cursors[spread] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: from - 1}, Spread: spread}
+	cursors := make([]store.Cursor, ids.HashPrefixes)
+	for hashPrefix := range cursors {
+		cursors[hashPrefix] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: from - 1}, HashPrefix: hashPrefix}
 	}
 	for _, page := range o.Store.ListEach(ctx, cursors) {
 		if page.Err != nil {

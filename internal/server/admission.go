@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/limit"
+	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
 // A class is a kind of call that has limits of its own. Calls that wait for the

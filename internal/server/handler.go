@@ -11,43 +11,43 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/console"
-	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/insight"
-	"github.com/tidemark/tidemark/internal/panics"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/server/console"
+	"github.com/tidemark/tidemark/internal/server/status"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 // Mount adds the services and the operator's pages to mux. The node is not
 // ready while rejoined returns an error. With no guard, all calls are allowed.
-func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.Guard, problems *health.Registry) {
+func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *auth.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
-	door := newDoor()
+	admitter := newAdmitter()
 	r.guard = guard
-	r.observer = &insight.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: door.latency, Ask: r.describe}
+	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))
 	}
-	registry.MustRegister(r.observer.Metrics(r.leads), door.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	services := calls{Router: r, inbound: true}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompressMinBytes(maxRequest), // replies are mostly checksums
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(door.intercept)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(admitter.intercept)),
 		connect.WithRecover(func(_ context.Context, call connect.Spec, _ http.Header, value any) error {
 			return api.Errorf(api.Unavailable, "%v", panics.Error(call.Procedure, value))
 		}),
 	)
-	mount := func(prefix string, service http.Handler) { mux.Handle(prefix, screen(service)) }
-	trunks := trunk.NewHandler(services, door.admit)
+	mount := func(prefix string, service http.Handler) { serveMux.Handle(prefix, validate(service)) }
+	muxConns := mux.NewHandler(services, admitter.admit)
 	if guard == nil {
-		mux.Handle("GET "+trunk.Path, trunks)
+		serveMux.Handle("GET "+mux.Path, muxConns)
 	} else {
-		mux.Handle("GET "+trunk.Path, guard.Trunks(trunks))
+		serveMux.Handle("GET "+mux.Path, guard.MuxConns(muxConns))
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(guard.Intercept)))
 		mount(api.NewAccessServiceHandler(guard, options))
 	}
@@ -56,11 +56,11 @@ func (r *Router) Mount(mux *http.ServeMux, rejoined func() error, guard *access.
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
 
-	console.Mount(mux)
-	mux.Handle("GET /metrics", serveMetrics(registry))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.Handle("GET /readyz", r.readiness(rejoined))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	console.Mount(serveMux)
+	serveMux.Handle("GET /metrics", serveMetrics(registry))
+	serveMux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	serveMux.Handle("GET /readyz", r.readiness(rejoined))
+	serveMux.HandleFunc("/debug/pprof/", pprof.Index)
+	serveMux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	serveMux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 }

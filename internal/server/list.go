@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -41,7 +41,7 @@ type sharedPeers struct {
 
 // peersFor is Peers for a request that lists snapshots on its caller's behalf.
 func (c calls) peersFor(ctx context.Context) sharedPeers {
-	return sharedPeers{c.Peers(), access.ShareOf(ctx)}
+	return sharedPeers{c.Peers(), auth.ShareOf(ctx)}
 }
 
 func (p sharedPeers) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {

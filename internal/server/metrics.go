@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/tidemark/tidemark/internal/access"
+	"github.com/tidemark/tidemark/internal/server/auth"
 )
 
 // serveMetrics leaves out the metrics of single namespaces, unless the caller may know of
@@ -21,7 +21,7 @@ func serveMetrics(all prometheus.Gatherer) http.Handler {
 		return slices.DeleteFunc(families, namesATenant), err
 	}), options)
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if access.SeesAllTenants(req.Context()) {
+		if auth.SeesAllTenants(req.Context()) {
 			whole.ServeHTTP(w, req)
 		} else {
 			public.ServeHTTP(w, req)

@@ -4,20 +4,20 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/socket"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/transport/mux"
+	"github.com/tidemark/tidemark/internal/transport/socket"
 )
 
 const handshakeTimeout = 3 * time.Second
 
 // A peer is another node's services.
-type peer = trunk.Client
+type peer = mux.Client
 
 func (r *Router) peer(url string) *peer {
 	known, ok := r.peers.Load(url)
 	if !ok {
-		known, _ = r.peers.LoadOrStore(url, trunk.NewClient(url, r.client))
+		known, _ = r.peers.LoadOrStore(url, mux.NewClient(url, r.client))
 	}
 	return known.(*peer)
 }
@@ -47,7 +47,7 @@ func newPeerClient(self string, own *certs.Credential) *peerClient {
 
 func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
 	req.Header.Set(fromHeader, p.self)
-	if req.URL.Path == trunk.Path {
+	if req.URL.Path == mux.Path {
 		return p.upgrade.Do(req)
 	}
 	return p.calls.Do(req)

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -64,7 +64,7 @@ func newReadOnly(t *testing.T) readOnly {
 	}
 	order.Decide(catalogtest.Own, func(error) {})
 	group := order.Cut()
-	order.Settle(group, group.Wait())
+	order.Complete(group, group.Wait())
 	return readOnly{order: order}
 }
 

@@ -10,29 +10,29 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/access"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/backup"
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/insight"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/proof"
-	"github.com/tidemark/tidemark/internal/quota"
-	"github.com/tidemark/tidemark/internal/retention"
-	"github.com/tidemark/tidemark/internal/settle"
+	"github.com/tidemark/tidemark/internal/recoverer"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/internal/server/status"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/internal/watch"
+	"github.com/tidemark/tidemark/internal/tenancy/quota"
+	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 const (
 	// fromHeader names the node that sent a call. Such a call is never
 	// relayed again, so stale hints cannot make it go round.
-	fromHeader = access.FromHeader
+	fromHeader = auth.FromHeader
 
 	// leaderWait is how long a call waits for its shard to have a leader. It
 	// covers a failover, so that a client as simple as curl rides it out.
@@ -45,11 +45,11 @@ type Local struct {
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber
 	Owner      *ownership.Owner
-	Settler    *settle.Shard
+	Recoverer  *recoverer.Shard
 	Backup     *backup.Shard
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
-	Watch      *watch.Watch     // only on shard 0
+	Watch      *hosts.Detector  // only on shard 0
 	Schedule   *backup.Schedule // likewise, if there is one
 }
 
@@ -65,8 +65,8 @@ type Router struct {
 	repository ids.Repository
 	engine     engine.Engine
 	client     *peerClient
-	observer   *insight.Observer // set by Mount
-	guard      *access.Guard     // likewise, if there is one
+	observer   *status.Observer // set by Mount
+	guard      *auth.Guard      // likewise, if there is one
 
 	local          [ids.MaxShards]atomic.Pointer[Local]
 	inProgress     [ids.MaxShards][classes]atomic.Int64
@@ -98,7 +98,7 @@ func (r *Router) Lead(local *Local) (resign func()) {
 func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
 
 // Catalog returns the way for this node's guard to look things up.
-func (r *Router) Catalog() access.Catalog { return calls{Router: r} }
+func (r *Router) Catalog() auth.Catalog { return calls{Router: r} }
 
 // calls implements the services, for calls from outside if inbound is set,
 // and otherwise for this node's own.

@@ -125,7 +125,7 @@ func (c calls) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResp
 
 func (c calls) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api.LoadFillerResponse, error) {
 	if !c.config.Testing.Filler {
-		return nil, api.Errorf(api.PermissionDenied, "filler is for benchmarks; set testing.filler in every node's config to allow it")
+		return nil, api.Errorf(api.PermissionDenied, "filler is for benchmarks; it needs tidemark-lab on every node, with testing.filler set")
 	}
 	return via((*Local).LoadFiller, (*peer).LoadFiller).on(ctx, c, req.Shard, req)
 }
@@ -136,8 +136,8 @@ func (c calls) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (
 	return via((*Local).AddForwarded, (*peer).AddForwarded).on(ctx, c, req.Shard, req)
 }
 
-func (c calls) SettleForwards(ctx context.Context, req *api.SettleForwardsRequest) (*api.SettleForwardsResponse, error) {
-	return via((*Local).SettleForwards, (*peer).SettleForwards).on(ctx, c, req.Shard, req)
+func (c calls) ExpireForwards(ctx context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
+	return via((*Local).ExpireForwards, (*peer).ExpireForwards).on(ctx, c, req.Shard, req)
 }
 
 func (c calls) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
@@ -179,11 +179,11 @@ func (c calls) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api
 	return via((*Local).LookUpHold, (*peer).LookUpHold).byID(ctx, c, "cited_holds", req.Hold, req)
 }
 
-func (c calls) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	return via((*Local).StampSnapshot, (*peer).StampSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+func (c calls) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return via((*Local).PrepareSnapshot, (*peer).PrepareSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
 }
 
-func (c calls) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+func (c calls) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return via((*Local).ClearSnapshot, (*peer).ClearSnapshot).on(ctx, c, 0, req)
 }
 

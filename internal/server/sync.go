@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 const (
@@ -65,7 +65,7 @@ func (s *syncRounds) join(run func() ([]uint32, error)) *syncRound {
 }
 
 func (r *Router) runSyncRound() (pending []uint32, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), trunk.CallTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), mux.CallTimeout)
 	defer cancel()
 	shards, err := r.countShards(ctx)
 	if err != nil {

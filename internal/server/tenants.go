@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 const (

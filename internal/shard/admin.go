@@ -50,16 +50,16 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	})
 }
 
-// allWhole fails while any shard is unsettled, or has layers that its recovery found
+// allWhole fails while any shard is recovering, or has layers that its recovery found
 // missing. A link whose parent is gone or unsealed has no hold on it, so a shard that
 // resumed deletion meanwhile could free the rest of a chain that nobody has given up (I13).
 func (s *Shard) allWhole(ctx context.Context) error {
 	for shard, shards := uint32(0), uint32(1); shard < shards; shard++ {
-		other, err := s.Peers.SettleShard(ctx, &api.SettleShardRequest{Shard: shard})
+		other, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: shard})
 		switch {
 		case err != nil:
 			return err
-		case other.Unsettled:
+		case other.Recovering:
 			return api.Errorf(api.InvalidArgument, "shard %d: %v", shard, schema.ErrRecovering)
 		case other.Missing > 0:
 			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
@@ -74,8 +74,8 @@ func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*ap
 	f := newForm("filler")
 	parent := optional(f, "parent", req.Parent, ids.ParseLayer)
 	request := catalog.Request{Token: field(f, "token", req.Token, ids.ParseToken), Digest: sha256.Sum256([]byte("a filler"))}
-	if len(req.Layers) == 0 || len(req.Layers) > maxFiller {
-		f.reject("layers", "give 1 to %d", maxFiller)
+	if len(req.Layers) == 0 || len(req.Layers) > maxSynthetic {
+		f.reject("layers", "give 1 to %d", maxSynthetic)
 	}
 	batch := make([]synthetic.Layer, len(req.Layers))
 	for i, l := range req.Layers {

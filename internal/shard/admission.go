@@ -8,9 +8,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/fair"
-	"github.com/tidemark/tidemark/internal/grants"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/server/fair"
 )
 
 // Admission shares a shard among its callers and among tenants. In the zero value nothing waits.
@@ -122,7 +122,7 @@ func (a Admission) listInTurn(ctx context.Context, share string, read func()) er
 	if err != nil {
 		return err
 	}
-	defer turn.EndWithRest()
+	defer turn.EndWithInterval()
 	read()
 	return nil
 }

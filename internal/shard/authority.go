@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // A request is authorised outside the order, before it is decided. The result goes into the

@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/keyring"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 )
 
 // offer wraps the encryption key that a request brings, if it brings one. The key is

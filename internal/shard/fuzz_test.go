@@ -10,12 +10,12 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/clock"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -55,12 +55,12 @@ type alone struct {
 	s *Shard
 }
 
-func (a alone) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	reply, err := a.s.StampSnapshot(ctx, req)
+func (a alone) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	reply, err := a.s.PrepareSnapshot(ctx, req)
 	return reply, Explain(err)
 }
 
-func (a alone) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
+func (a alone) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	reply, err := a.s.ClearSnapshot(ctx, req)
 	return reply, Explain(err)
 }

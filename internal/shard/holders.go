@@ -7,9 +7,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
-	"github.com/tidemark/tidemark/internal/chore"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -55,7 +55,7 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	return reply, nil
 }
 
-// ListHosts says whose the holders are, for package access. It runs on shard 0.
+// ListHosts says whose the holders are, for package auth. It runs on shard 0.
 func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	const page = 256 // it is read in the order, where grants wait for it
 	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return registry.Hosts(tx, req.AfterHolder, page), nil })
@@ -107,20 +107,20 @@ func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) 
 	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
 }
 
-// Chores returns the work that finishes fences, whoever started them, and
+// Tasks returns the work that finishes fences, whoever started them, and
 // that keeps up with the other shards. It does batch things in a step.
-func (s *Shard) Chores(batch int) []chore.Chore {
-	drain := chore.Chore{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
+func (s *Shard) Tasks(batch int) []task.Task {
+	drain := task.Task{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
 		if view := s.Arbiter.Committed(); !view.Draining() {
 			return 100 * time.Millisecond, view.Err()
 		}
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
-	compare := chore.Chore{Name: "compare loads", Step: s.compareLoads}
+	compare := task.Task{Name: "compare loads", Step: s.compareLoads}
 	if s.ID != 0 {
-		return []chore.Chore{drain, compare}
+		return []task.Task{drain, compare}
 	}
-	return []chore.Chore{drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireTickets}}
+	return []task.Task{drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireIntents}}
 }
 
 func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {

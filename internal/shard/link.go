@@ -97,13 +97,13 @@ func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*
 	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) { tx.ReleaseLink(hold, req.GarbageMs) })
 }
 
-// SettleForwards returns the tokens that this shard will never answer for.
-func (s *Shard) SettleForwards(ctx context.Context, req *api.SettleForwardsRequest) (*api.SettleForwardsResponse, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.SettleForwardsResponse, error) {
-		reply := &api.SettleForwardsResponse{}
+// ExpireForwards returns the tokens that this shard will never answer for.
+func (s *Shard) ExpireForwards(ctx context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.ExpireForwardsResponse, error) {
+		reply := &api.ExpireForwardsResponse{}
 		for _, token := range req.Tokens {
 			if len(token) == len(ids.Token{}) && tx.ForwardExpired(ids.Token(token)) {
-				reply.Settled = append(reply.Settled, token)
+				reply.Expired = append(reply.Expired, token)
 			}
 		}
 		return reply, nil

@@ -36,24 +36,24 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 		load    schema.ShardLoad
 		waiting bool
 	}
-	rest := time.Second
+	interval := time.Second
 	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (report, error) {
 		return report{policy.OwnLoad(&tx.Tx), policy.AwaitsLoads(&tx.Tx)}, nil
 	})
 	if err != nil {
-		return rest, err
+		return interval, err
 	}
 	if own.waiting { // a new leader forwards nothing until it has heard
-		rest = 200 * time.Millisecond
+		interval = 200 * time.Millisecond
 	}
 	if s.Well != nil && !s.Well() {
 		own.load = policy.Unwell(s.ID)
 	}
 	all, err := s.Peers.CompareLoads(ctx, loadMessage(own.load))
 	if err != nil || s.ID == 0 { // hearing them again would keep old loads fresh for ever
-		return rest, err
+		return interval, err
 	}
-	return rest, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+	return interval, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 		registry.LearnShards(tx, int(all.Shards))
 		for _, l := range all.Loads {
 			policy.HearLoad(&tx.Tx, parseLoad(l))

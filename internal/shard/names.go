@@ -33,8 +33,8 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 	var last names.Prepared
 	for attempt := 1; ; attempt++ {
-		stamped := last
-		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, stamped) })
+		prepared := last
+		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) })
 		need, undecided := errors.AsType[names.NeedPrepare](err)
 		if !undecided || attempt == raceAttempts {
 			reply := &api.SetNameResponse{}
@@ -44,7 +44,7 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 			return reply, err
 		}
 		last = names.Prepared{Intent: need.Intent}
-		switch _, err := s.Peers.StampSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: need.Intent}); api.ReasonOf(err) {
+		switch _, err := s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent}); api.ReasonOf(err) {
 		case "":
 		case api.SnapshotDeleted:
 			last.Refusal = schema.SnapshotDeleted
@@ -56,24 +56,24 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 }
 
-// StampSnapshot is the step of a naming that runs on the snapshot's shard.
-func (s *Shard) StampSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	return s.withTicket(ctx, req, names.Prepare)
+// PrepareSnapshot is the step of a naming that runs on the snapshot's shard.
+func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return s.withIntent(ctx, req, names.Prepare)
 }
 
 // ClearSnapshot is the step of a deletion that runs on shard 0.
-func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Ticket) (*api.TicketResponse, error) {
-	return s.withTicket(ctx, req, names.Clear)
+func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return s.withIntent(ctx, req, names.Clear)
 }
 
-func (s *Shard) withTicket(ctx context.Context, req *api.Ticket, step func(*catalog.Tx, ids.Snapshot, uint64) error) (*api.TicketResponse, error) {
+func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*catalog.Tx, ids.Snapshot, uint64) error) (*api.IntentResponse, error) {
 	f := newForm("ticket")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.TicketResponse, error) {
-		return &api.TicketResponse{}, step(tx, id, req.Ticket)
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.IntentResponse, error) {
+		return &api.IntentResponse{}, step(tx, id, req.Intent)
 	})
 }
 
@@ -109,8 +109,8 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	return reply, err
 }
 
-// expireTickets tidies up after namings that were given up half way.
-func (s *Shard) expireTickets(ctx context.Context) (time.Duration, error) {
+// expireIntents tidies up after namings that were given up half way.
+func (s *Shard) expireIntents(ctx context.Context) (time.Duration, error) {
 	if view := s.Arbiter.Committed(); !names.HasIntents(view.View) {
 		return 10 * time.Second, view.Err()
 	}

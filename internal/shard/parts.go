@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/parts"
+	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/store"
 )
 

@@ -22,7 +22,7 @@ const (
 	maxText      = 1024
 	maxLabels    = 32
 	maxLayerSize = 5 << 30 // the most that one PUT can carry
-	maxFiller    = 10_000
+	maxSynthetic = 10_000
 
 	defaultPage, maxPage = 100, 1000
 	defaultNamespace     = "default"

@@ -130,12 +130,12 @@ func whyNotRetaining(state *schema.State) string {
 	return ""
 }
 
-// ClearSnapshots is ClearSnapshot for many. It runs on shard 0. A ticket of 0 only asks.
+// ClearSnapshots is ClearSnapshot for many. It runs on shard 0. An intent of 0 only asks.
 func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
 	f := newForm("tickets")
 	var snapshots []ids.Snapshot
-	for _, ticket := range req.Tickets {
-		snapshots = append(snapshots, field(f, "snapshot", ticket.Snapshot, ids.ParseSnapshot))
+	for _, intent := range req.Intents {
+		snapshots = append(snapshots, field(f, "snapshot", intent.Snapshot, ids.ParseSnapshot))
 	}
 	if f.err != nil {
 		return nil, f.err
@@ -143,7 +143,7 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ClearSnapshotsResponse, error) {
 		reply := &api.ClearSnapshotsResponse{Paused: whyNotRetaining(tx.State)}
 		for i, id := range snapshots {
-			reply.Named = append(reply.Named, names.Clear(tx, id, req.Tickets[i].Ticket) != nil)
+			reply.Named = append(reply.Named, names.Clear(tx, id, req.Intents[i].Intent) != nil)
 		}
 		return reply, nil
 	})
@@ -202,7 +202,7 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared []expiry.Deleting, _ error) {
 	req := &api.ClearSnapshotsRequest{}
 	for _, d := range batch {
-		req.Tickets = append(req.Tickets, &api.Ticket{Snapshot: d.ID.String(), Ticket: d.Intent})
+		req.Intents = append(req.Intents, &api.Intent{Snapshot: d.ID.String(), Intent: d.Intent})
 	}
 	reply, err := s.Peers.ClearSnapshots(ctx, req)
 	if err != nil {

@@ -12,10 +12,10 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/keyring"
-	"github.com/tidemark/tidemark/internal/proof"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/store"
 )
 

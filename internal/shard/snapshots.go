@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // Publish seals a head and makes it a snapshot.
@@ -102,7 +102,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	var last uint64
 	for range raceAttempts {
 		cleared := last
-		ticket, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
+		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
 				return 0, err
 			}
@@ -115,15 +115,15 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		if err != nil {
 			return nil, err
 		}
-		if ticket == 0 {
+		if intent == 0 {
 			return s.deletedReply(id)
 		}
-		if _, err := s.Peers.ClearSnapshot(ctx, &api.Ticket{Snapshot: req.Snapshot, Ticket: ticket}); api.ReasonOf(err) == api.SnapshotNamed {
+		if _, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: intent}); api.ReasonOf(err) == api.SnapshotNamed {
 			return nil, schema.SnapshotNamed
 		} else if err != nil {
 			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
 		}
-		last = ticket
+		last = intent
 	}
 	return nil, errors.New("the snapshot is being named")
 }

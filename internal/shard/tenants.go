@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/grants"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // A Reserver gets room in quotas from shard 0.

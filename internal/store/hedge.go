@@ -14,21 +14,21 @@ type hedger struct {
 }
 
 const (
-	// A reply is late after this many times the usual wait, or after leastPatience.
-	lateFactor    = 4
-	leastPatience = 50 * time.Millisecond
-	// firstPatience is used until some reply has come.
-	firstPatience = time.Second
+	// A reply is late after this many times the usual wait, or after leastTimeout.
+	lateFactor   = 4
+	leastTimeout = 50 * time.Millisecond
+	// firstTimeout is used until some reply has come.
+	firstTimeout = time.Second
 	// After this many tries the pauses double, in case the store is only slow.
 	promptTries = 4
 )
 
-func (h *hedger) patience() time.Duration {
+func (h *hedger) timeout() time.Duration {
 	usual := time.Duration(h.usual.Load())
 	if usual == 0 {
-		return firstPatience
+		return firstTimeout
 	}
-	return max(lateFactor*usual, leastPatience)
+	return max(lateFactor*usual, leastTimeout)
 }
 
 func (h *hedger) note(took time.Duration) {
@@ -45,7 +45,7 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan T, 1)
-	patience := h.patience()
+	timeout := h.timeout()
 	for tries := 1; ; tries++ {
 		go func() {
 			began := time.Now()
@@ -59,12 +59,12 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 			}
 		}()
 		if tries > promptTries {
-			patience *= 2
+			timeout *= 2
 		}
 		select {
 		case result := <-first:
 			return result
-		case <-time.After(patience):
+		case <-time.After(timeout):
 		}
 	}
 }

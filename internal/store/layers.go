@@ -175,11 +175,11 @@ type Listed struct {
 // List returns the next layers of one shard and spread after a serial, in
 // order. It skips keys that are not this repository's layers, and returns
 // nothing only at the end.
-func (l *Layers) List(ctx context.Context, after ids.Layer, spread int) (listed []Listed, more bool, err error) {
-	prefix := l.repository.Prefix(after.Shard, spread)
+func (l *Layers) List(ctx context.Context, after ids.Layer, hashPrefix int) (listed []Listed, more bool, err error) {
+	prefix := l.repository.Prefix(after.Shard, hashPrefix)
 	// This sorts after every key of that layer, and before those of the next.
 	for last := prefix + after.String() + ".999"; ; {
-		objects, more, err := l.buckets[spread%len(l.buckets)].List(ctx, prefix, last)
+		objects, more, err := l.buckets[hashPrefix%len(l.buckets)].List(ctx, prefix, last)
 		if err != nil {
 			return nil, false, err
 		}

@@ -4,14 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Cursor is a place in the listing of one shard and spread.
 type Cursor struct {
-	After  ids.Layer
-	Spread int
+	After      ids.Layer
+	HashPrefix int
 }
 
 // A Listing is what List returned for a cursor.
@@ -29,7 +29,7 @@ func (l *Layers) ListEach(ctx context.Context, from []Cursor) []Listing {
 	together(len(from), func(i int) {
 		page := &pages[i]
 		for pause := firstPause; ; pause *= 2 {
-			page.Listed, page.More, page.Err = l.List(ctx, from[i].After, from[i].Spread)
+			page.Listed, page.More, page.Err = l.List(ctx, from[i].After, from[i].HashPrefix)
 			if page.Err == nil || pause > lastPause || !clock.Sleep(ctx, pause) {
 				return
 			}

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/health"
 )
 
 const (
@@ -26,9 +26,9 @@ const (
 	probeTimeout   = 20 * time.Second
 	ballastTimeout = 5 * time.Minute
 
-	// patience is how long a fault lasts before it counts. It covers several
+	// timeout is how long a fault lasts before it counts. It covers several
 	// polls, so that one lost reply or one false 404 has no effect.
-	patience = 5 * time.Second
+	timeout = 5 * time.Second
 
 	// Stores refuse a signature whose time is off by 15 minutes.
 	clockWarning = 2 * time.Minute
@@ -76,7 +76,7 @@ func (g *guard) probe(ctx context.Context) error {
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
-		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(patience), g.unchecked.after(patience))
+		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(timeout), g.unchecked.after(timeout))
 		if cause != nil {
 			return g.refuse(cause)
 		}
@@ -146,7 +146,7 @@ func (m *monitor) keepPolling(ctx context.Context) error {
 		}
 		m.report()
 		rest := pollEvery
-		lasting := cmp.Or(m.unfit.err(), m.unmarked.after(patience))
+		lasting := cmp.Or(m.unfit.err(), m.unmarked.after(timeout))
 		if cmp.Or(m.silent.err(), m.unmarked.err(), m.unchecked.err()) != nil && lasting == nil {
 			rest = retryEvery
 		}
@@ -197,7 +197,7 @@ func (m *monitor) pollMarker(ctx context.Context) error {
 		return err
 	}
 	m.unmarked.set(err)
-	if m.probed.IsZero() && m.unmarked.after(patience) != nil {
+	if m.probed.IsZero() && m.unmarked.after(timeout) != nil {
 		return cmp.Or(m.recognise(ctx), err)
 	}
 	return err
@@ -229,7 +229,7 @@ func (m *monitor) keepBallast(ctx context.Context) {
 			return
 		}
 	}
-	for rest := time.Duration(0); clock.Sleep(ctx, rest); rest = pollEvery {
+	for interval := time.Duration(0); clock.Sleep(ctx, interval); interval = pollEvery {
 		if m.mayRely() != nil {
 			continue
 		}
@@ -282,16 +282,16 @@ func (m *monitor) report() {
 		versioned = unfit
 		unfit = nil
 	}
-	silent := m.silent.after(patience)
+	silent := m.silent.after(timeout)
 	if err := m.unchecked.err(); errors.Is(err, ErrForeign) {
 		foreign = err
 	} else if cmp.Or(m.silent.err(), m.unmarked.err(), m.unfit.err()) == nil {
-		unprobed = m.unchecked.after(patience)
+		unprobed = m.unchecked.after(timeout)
 	}
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
 	m.unrefreshed.set(m.Session().RefreshError)
-	m.problem("store_credentials", m.unrefreshed.after(patience),
+	m.problem("store_credentials", m.unrefreshed.after(timeout),
 		"This node signs with its last credentials until they expire, and then hands its shards over. Check its role, and its way to the metadata service or to STS.")
 	m.problem("store_clock_skew", wrongClock(m, clockWarning),
 		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests, and its shards go to other nodes.")
@@ -299,7 +299,7 @@ func (m *monitor) report() {
 		"This node writes and deletes nothing until it can probe the bucket. Run tidemark doctor with its config.")
 	m.problem("bucket_foreign", foreign,
 		"This node has stopped writing and deleting. Find out why its store's URL now leads to another bucket, or who replaced the marker.")
-	m.problem("bucket_marker_missing", m.unmarked.after(patience),
+	m.problem("bucket_marker_missing", m.unmarked.after(timeout),
 		"Look for a lifecycle rule that expires objects, and remove it before it takes layers. Then run tidemark doctor --restore-marker, and tidemark fsck.")
 	m.problem("bucket_versioned", versioned,
 		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/stores.md).")

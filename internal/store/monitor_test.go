@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -200,7 +200,7 @@ func TestAStoreThatMishandlesAConditionIsRefused(t *testing.T) {
 					}
 				}
 				b.with(func() { *flaw(b) = false })
-				time.Sleep(patience)
+				time.Sleep(timeout)
 				running.wantWorking()
 				started.wantWorking()
 			})
@@ -216,7 +216,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 		})
 		wantError(t, "a claim", n.claimSerials(), ErrVersioned)
 		b.with(func() { b.objects["layers/filler"] = []byte("x") })
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		n.wantProblems("bucket_versioned")
 		if n.deleteFrom(0) == nil {
 			t.Error("a deletion counts")
@@ -228,7 +228,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 		})
 		wantError(t, "what needs no condition", errors.Join(n.allowUpload(0), n.Revoke(t.Context(), "x", "y"), n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x"))), nil)
 		b.with(func() { b.versioned = false })
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		n.wantWorking()
 	})
 }
@@ -236,9 +236,9 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
 		b.with(func() { b.down = true })
-		time.Sleep(patience - time.Second)
+		time.Sleep(timeout - time.Second)
 		n.wantUsable(true)
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		n.wantUsable(false)
 		n.wantProblems("store_unreachable")
 		b.with(func() { b.down = false })
@@ -247,7 +247,7 @@ func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
 
 		for offset, usable := range map[time.Duration]bool{3 * time.Minute: true, -3 * time.Minute: true, time.Hour: false, -time.Hour: false} {
 			b.with(func() { b.offset = offset })
-			time.Sleep(patience)
+			time.Sleep(timeout)
 			n.wantProblems("store_clock_skew")
 			n.wantUsable(usable)
 		}
@@ -298,7 +298,7 @@ func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 		if restored, err := RestoreMarkers(t.Context(), []Bucket{first, second}, founders); restored != 2 || err != nil {
 			t.Fatalf("restored %d markers: %v", restored, err)
 		}
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		running.wantWorking()
 		started.wantWorking()
 	})
@@ -314,7 +314,7 @@ func TestTheWrongBucket(t *testing.T) {
 			wantError(t, "starting on "+what, <-n.ended, ErrForeign)
 		}
 		b.with(func() { b.objects = another.objects })
-		time.Sleep(patience)
+		time.Sleep(timeout)
 		running.wantProblems("bucket_foreign")
 		running.wantShut()
 	})

@@ -180,7 +180,7 @@ func TestListGivesEachLayerOnceWhereverThePagesEnd(t *testing.T) {
 	layers, bucket := meagreLayers()
 	var want []Listed
 	for serial := uint64(1); len(want) < 12; serial++ {
-		if id := (ids.Layer{Serial: serial}); id.Spread() == 0 {
+		if id := (ids.Layer{Serial: serial}); id.HashPrefix() == 0 {
 			size := 1 + len(want)%6*1000
 			bucket.add(serial, size)
 			bucket.objects[layers.Key(id)+".001.copy"] = []byte("foreign")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/parts"
+	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
 const (

@@ -26,7 +26,7 @@ SHORTEST = 5 + WINDOW  # a trial must have one window that begins 5 s after its 
 
 def parse():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", default="bin/tidemark", type=os.path.abspath)
+    parser.add_argument("--binary", default="bin/tidemark-lab", type=os.path.abspath)
     parser.add_argument("--probe", default="bin/probe", type=os.path.abspath, help="lab/probe, built")
     parser.add_argument("--nodes", default=5, type=int)
     parser.add_argument("--shards", default=10, type=int)

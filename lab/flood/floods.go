@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/trunk"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
 // An attacker is one machine's connection to one node. It never backs off.
@@ -26,7 +26,7 @@ type attacker struct {
 	node  string
 	hold  *client.Hold
 	draft *client.Draft
-	trunk *trunk.Client
+	mux   *mux.Client
 	json  api.RepositoryServiceClient
 	user  api.RepositoryServiceClient
 	rules api.TenantServiceClient
@@ -43,7 +43,7 @@ type flood struct {
 
 var floods = map[string]flood{
 	"none":       {},
-	"pins":       {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+	"pins":       {1, 2000, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
 	"json":       {1, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.json) }},
 	"adds":       {1, 500, attacker.addMany},
 	"seals":      {1, 500, attacker.sealMissing},
@@ -59,7 +59,7 @@ var floods = map[string]flood{
 	"labels":     {1, 200, attacker.publishLargeLabels},
 	"terms":      {1, 500, attacker.keepLargeTerms},
 	"rules":      {1, 100, attacker.setRule},
-	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.trunk) }},
+	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
 }
 
 // pin asks for the largest reply, with a URL for each layer.
@@ -79,31 +79,31 @@ func (a attacker) addMany(ctx context.Context) error {
 	for _, source := range layers(60) {
 		req.Layers = append(req.Layers, source.Spec)
 	}
-	added, err := a.trunk.AddLayers(ctx, req)
+	added, err := a.mux.AddLayers(ctx, req)
 	if err == nil {
-		_, err = a.trunk.Release(ctx, &api.ReleaseRequest{Hold: added.Hold.Id})
+		_, err = a.mux.Release(ctx, &api.ReleaseRequest{Hold: added.Hold.Id})
 	}
 	return err
 }
 
 // sealMissing has a node ask the store about 60 layers that were never uploaded.
 func (a attacker) sealMissing(ctx context.Context) error {
-	_, err := a.trunk.Seal(ctx, &api.SealRequest{Layer: a.draft.Head(), CitedHolds: []string{a.draft.ID()}})
+	_, err := a.mux.Seal(ctx, &api.SealRequest{Layer: a.draft.Head(), CitedHolds: []string{a.draft.ID()}})
 	return err
 }
 
 func (a attacker) delete(ctx context.Context) error {
-	_, err := a.trunk.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: a.Snapshot})
+	_, err := a.mux.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: a.Snapshot})
 	return err
 }
 
 func (a attacker) pinWithNoGrant(ctx context.Context) error {
-	_, err := a.trunk.Pin(ctx, &api.PinRequest{Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
+	_, err := a.mux.Pin(ctx, &api.PinRequest{Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
 	return err
 }
 
 func (a attacker) topology(ctx context.Context) error {
-	_, err := a.trunk.GetTopology(ctx, &api.GetTopologyRequest{})
+	_, err := a.mux.GetTopology(ctx, &api.GetTopologyRequest{})
 	return err
 }
 
@@ -139,7 +139,7 @@ func (a attacker) listNames(ctx context.Context) error {
 
 // publishLargeLabels sends small requests, whose snapshots get large labels from the terms.
 func (a attacker) publishLargeLabels(ctx context.Context) error {
-	_, err := a.trunk.Publish(ctx, &api.PublishRequest{
+	_, err := a.mux.Publish(ctx, &api.PublishRequest{
 		Token: ids.NewToken().String(), Holder: a.ID(), Head: a.large.Head(), CitedHolds: []string{a.large.ID()},
 	})
 	return err
@@ -147,7 +147,7 @@ func (a attacker) publishLargeLabels(ctx context.Context) error {
 
 // keepLargeTerms makes holds that inherit large terms, and never releases them.
 func (a attacker) keepLargeTerms(ctx context.Context) error {
-	_, err := a.trunk.Pin(ctx, &api.PinRequest{
+	_, err := a.mux.Pin(ctx, &api.PinRequest{
 		Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.large.Head()}, CitedHolds: []string{a.large.ID()},
 	})
 	return err
@@ -221,11 +221,11 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	var attackers []attacker
 	for _, url := range s.Nodes {
 		a := attacker{
-			machine: m, stage: s, node: url, hold: hold, draft: draft, trunk: trunk.NewClient(url, asHost),
+			machine: m, stage: s, node: url, hold: hold, draft: draft, mux: mux.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
 			user: api.NewRepositoryServiceClient(asUser, url), rules: api.NewTenantServiceClient(asUser, url), large: large,
 		}
-		_ = a.topology(ctx) // this opens the trunk
+		_ = a.topology(ctx) // this opens the mux connection
 		attackers = append(attackers, a)
 	}
 	return attackers, nil
@@ -251,7 +251,7 @@ func runFlood(ctx context.Context) error {
 		}
 		attackers = append(attackers, more...)
 	}
-	time.Sleep(200 * time.Millisecond) // for the trunks
+	time.Sleep(200 * time.Millisecond) // for the mux connections
 	var mu sync.Mutex
 	answers := map[api.Reason]int{}
 	var callers sync.WaitGroup

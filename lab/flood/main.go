@@ -23,8 +23,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 var (

@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// patience bounds every wait for something that should happen.
-const patience = time.Minute
+// timeout bounds every wait for something that should happen.
+const timeout = time.Minute
 
 // A command is one thing for a driver to do. Each operation reads the fields that it needs.
 type command struct {
@@ -63,7 +63,7 @@ func (s settings) environment() []string {
 
 // start returns a driver that ends with the test.
 func (l language) start(t testing.TB, s settings) driver {
-	s.timeout = cmp.Or(s.timeout, patience)
+	s.timeout = cmp.Or(s.timeout, timeout)
 	if l.program == nil {
 		return startGoDriver(t, s)
 	}
@@ -107,7 +107,7 @@ func (p *process) do(c command) result {
 		return r
 	case <-p.ended:
 		return result{Reason: "crash", Message: "the driver has ended"}
-	case <-time.After(2 * patience):
+	case <-time.After(2 * timeout):
 		return result{Reason: "hang", Message: "the driver does not answer"}
 	}
 }

@@ -21,8 +21,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // A fault is asked about each call that has succeeded, and says whether to lose its

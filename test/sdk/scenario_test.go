@@ -115,7 +115,7 @@ func sameSet(a, b []string) bool {
 
 func (s *scenario) eventually(what string, holds func() bool) {
 	s.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.Fatalf("waited in vain until %s", what)
 		}
@@ -263,7 +263,7 @@ func (s *scenario) expireAndDelete(v volume, named string) {
 	check(s, v.write("temporary"))
 	inAnHour := time.Now().Add(time.Hour).UnixMilli()
 	temporary := s.do(command{Op: "checkpoint", Volume: v.name, Number: time.Hour.Milliseconds()})
-	if expires := temporary.Numbers["expires"]; expires < inAnHour || expires > inAnHour+patience.Milliseconds() || temporary.Labels["note"] != "extended" {
+	if expires := temporary.Numbers["expires"]; expires < inAnHour || expires > inAnHour+timeout.Milliseconds() || temporary.Labels["note"] != "extended" {
 		s.Fatalf("under the new grant and with an hour to live, the snapshot is %+v", temporary)
 	}
 	if kept := s.do(command{Op: "set_expiry", Snapshot: temporary.Text}); kept.Numbers["expires"] != 0 {

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
-	"github.com/tidemark/tidemark/internal/certs"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // hostName is the one in the READMEs.
@@ -55,7 +55,7 @@ func TestSDKs(t *testing.T) {
 			l := install(t, name)
 			t.Run("Scenario", func(t *testing.T) { f.newScenario(t, l, l.name).play() })
 			if l.program == nil {
-				return // test/mutants plants the new token in Go, and other packages test the rest
+				return // lab/mutants plants the new token in Go, and other packages test the rest
 			}
 			t.Run("ScenarioFailsUnderANewToken", func(t *testing.T) { f.retryUnderNewToken(t, l) })
 			t.Run("Readme", func(t *testing.T) { f.runReadme(t, l) })
@@ -235,7 +235,7 @@ func signVectors(t *testing.T, l language) {
 		check(t, json.Unmarshal(text, &got))
 		left := time.Until(time.UnixMilli(int64(got["deadline_unix_ms"].(float64))))
 		want["deadline_unix_ms"] = got["deadline_unix_ms"]
-		if !reflect.DeepEqual(got, want) || left > time.Hour || left < time.Hour-patience {
+		if !reflect.DeepEqual(got, want) || left > time.Hour || left < time.Hour-timeout {
 			t.Errorf("got the grant %s, want %s with an hour left", text, vector.JSON)
 		}
 	}

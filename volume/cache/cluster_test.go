@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/local/storetap"
+	"github.com/tidemark/tidemark/lab/storetap"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )

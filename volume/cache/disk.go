@@ -193,8 +193,8 @@ func (d *disk) writeSegment(path string, part span, p []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// restAfterFailure is how long a disk that has refused a write is left alone.
-const restAfterFailure = time.Second
+// pauseAfterFailure is how long a disk that has refused a write is left alone.
+const pauseAfterFailure = time.Second
 
 // usable reports whether a write is worth trying.
 func (d *disk) usable() bool {
@@ -203,7 +203,7 @@ func (d *disk) usable() bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.lastErr == nil || time.Since(d.failedAt) >= restAfterFailure
+	return d.lastErr == nil || time.Since(d.failedAt) >= pauseAfterFailure
 }
 
 func (d *disk) record(used int64, err error) {

@@ -67,11 +67,11 @@ func TestADamagedCacheIsFetchedAgainAndMended(t *testing.T) {
 			data, err := os.ReadFile(path)
 			check(t, errors.Join(err, os.WriteFile(path, damage(data), 0o600)))
 		}
-		// Even a reader with no patience for the store has some for the cache.
+		// Even a reader with no timeout for the store has some for the cache.
 		damaged := s.readAll(t, dir, Options{GiveUpAfter: 1})
-		mended := s.readAll(t, dir, Options{})
-		if damaged.Requests == 0 || mended.Requests != 0 {
-			t.Errorf("%s: reading took %+v, and then %+v", name, damaged, mended)
+		repaired := s.readAll(t, dir, Options{})
+		if damaged.Requests == 0 || repaired.Requests != 0 {
+			t.Errorf("%s: reading took %+v, and then %+v", name, damaged, repaired)
 		}
 	}
 }

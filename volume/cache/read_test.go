@@ -320,9 +320,9 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, f := s.open(t, Options{})
 		s.objects[0][9] ^= 1
-		var mend atomic.Bool
+		var repair atomic.Bool
 		s.before = func(context.Context) error {
-			if mend.Swap(false) {
+			if repair.Swap(false) {
 				s.objects[0][9] ^= 1
 			}
 			return nil
@@ -335,7 +335,7 @@ func TestAReadWaitsForTheRightBytesAndHoldsUpNoOther(t *testing.T) {
 		})
 		time.Sleep(5 * time.Second)
 		check(t, s.read(t, f, layer.ChunkSize, block))
-		mend.Store(true)
+		repair.Store(true)
 		waiting.Wait()
 	})
 }

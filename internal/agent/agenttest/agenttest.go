@@ -23,8 +23,8 @@ import (
 
 const (
 	inNamespace = "TIDEMARK_TEST_IN_MOUNT_NAMESPACE"
-	// patience bounds each wait. It is long, because tests assert no speeds.
-	patience = time.Minute
+	// timeout bounds each wait. It is long, because tests assert no speeds.
+	timeout = time.Minute
 )
 
 // errUnusable says why FUSE cannot be used here. Main clears it if it can.
@@ -163,7 +163,7 @@ func (a *Agent) Launch(extraFiles ...*os.File) {
 // Status returns the agent's status, once a server answers.
 func (a *Agent) Status() *api.GetAgentStatusResponse {
 	a.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	status, err := a.GetAgentStatus(ctx, &api.GetAgentStatusRequest{})
 	if err != nil {
@@ -175,7 +175,7 @@ func (a *Agent) Status() *api.GetAgentStatusResponse {
 // Await waits until the agent's status meets a condition, and returns it.
 func (a *Agent) Await(what string, met func(*api.GetAgentStatusResponse) bool) *api.GetAgentStatusResponse {
 	a.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(5 * time.Millisecond) {
 		status := a.Status()
 		if met(status) {
 			return status

@@ -49,7 +49,7 @@ func (c Capturer) pausedNote(v *volume.Volume) string {
 }
 
 // lostNote exists if Firecracker has written a diff that did not reach the volume.
-// Writing a diff clears its record of dirty pages, so only a full snapshot mends that.
+// Writing a diff clears its record of dirty pages, so only a full snapshot repairs that.
 func (c Capturer) lostNote(v *volume.Volume) string {
 	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))
 }

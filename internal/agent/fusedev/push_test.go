@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 const (

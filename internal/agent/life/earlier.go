@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/health"
 )
 
 const (
@@ -34,7 +34,7 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, old := range earlier {
 		group.Go(func() {
-			if l.settle(ctx, old) {
+			if l.resolve(ctx, old) {
 				l.forgetEarlier(old)
 			}
 		})
@@ -42,8 +42,8 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 	group.Wait()
 }
 
-// settle reports true once an earlier life is fenced, or is seen to be another machine's.
-func (l *Life) settle(ctx context.Context, old identity) bool {
+// resolve reports true once an earlier life is fenced, or is seen to be another machine's.
+func (l *Life) resolve(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
 	sameMachine := old.Machine.provablySame(l.identity().Machine)
 	for timesHeard := 0; timesHeard < looksToProveAlive; {

@@ -16,10 +16,10 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/dirs"
-	"github.com/tidemark/tidemark/internal/health"
-	"github.com/tidemark/tidemark/internal/ledger"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
 const (
@@ -73,7 +73,7 @@ type Life struct {
 // Begin returns this boot's life. If the file has it, Begin makes no request, so an
 // agent can restart while the catalog is away. Otherwise it waits for the catalog.
 func Begin(ctx context.Context, o Options) (*Life, error) {
-	boot := ledger.BootID()
+	boot := kvfile.BootID()
 	if boot == "" {
 		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
 	}

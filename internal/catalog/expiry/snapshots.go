@@ -83,14 +83,14 @@ type Due struct {
 	Now int64
 }
 
-// A Deleting is a snapshot that retention wants deleted, and the ticket that shard 0 has cleared, if any.
+// A Deleting is a snapshot that retention wants deleted, and the intent that shard 0 has cleared, if any.
 type Deleting struct {
 	ID     ids.Snapshot
 	Intent uint64
 }
 
 // DeleteDue deletes those of some snapshots that are still due, and says how many. It returns
-// the ones that may have a name, with the tickets that shard 0 must clear first (I11).
+// the ones that may have a name, with the intents that shard 0 must clear first (I11).
 func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toClear []Deleting, err error) {
 	if err := MayRetain(tx.State); err != nil {
 		return 0, nil, err

@@ -47,7 +47,7 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 			tx.DeleteRow(schema.SnapshotKey(serial))
 		}
 		for _, serial := range t.Layers {
-			// It may have been adopted as a stray since.
+			// It may have been adopted as an orphan since.
 			if l, found := tx.LayerOrLink(serial); found && l.State == schema.Deleted {
 				tx.DeleteRow(schema.LayerKey(serial))
 			}

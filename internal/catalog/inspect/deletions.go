@@ -30,7 +30,7 @@ func reasonText(r schema.Reason, shard ids.Shard) string {
 	return "the full mark found no reference to it"
 }
 
-// A Deletion is that of a layer, a stray object or a snapshot.
+// A Deletion is that of a layer, an orphan object or a snapshot.
 type Deletion struct {
 	ID   fmt.Stringer
 	At   int64 // Unix milliseconds; 0 until the store has confirmed it

@@ -10,7 +10,7 @@ import (
 // with the catalog. A hold that is put in it counts as released.
 type Garbage map[uint64]bool
 
-// Trace adds a tip to the garbage, with every ancestor that only garbage
+// Trace adds a leaf to the garbage, with every ancestor that only garbage
 // keeps, and returns the layers that it added.
 func Trace(v *schema.View, tip uint64, garbage Garbage) []schema.Layer {
 	var added []schema.Layer

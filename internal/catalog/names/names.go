@@ -13,13 +13,13 @@ import (
 // A name always points to a snapshot that is not deleted (I11). Names live on
 // shard 0 and snapshots anywhere, so naming and deleting each take three steps:
 //
-//	naming                            deleting a snapshot that has a ticket
-//	0: issue a ticket                 S: read its ticket
-//	S: stamp the snapshot with it     0: refuse if named, or void that ticket
-//	0: set the name, unless voided    S: delete it, unless stamped since
+//	naming                            deleting a snapshot that has an intent
+//	0: issue an intent                 S: read its intent
+//	S: stamp the snapshot with it     0: refuse if named, or void that intent
+//	0: set the name, unless voided    S: delete it, unless prepared since
 //
 // Whichever way they interleave, one sees the other. A snapshot that was never
-// named has no ticket, and is deleted in one step without shard 0.
+// named has no intent, and is deleted in one step without shard 0.
 
 // A Request asks to point a name at To, or to remove it if To is zero.
 type Request struct {
@@ -34,7 +34,7 @@ type NeedPrepare struct{ Intent uint64 }
 
 func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agree to the name" }
 
-// Prepared is that shard's answer: the ticket, and Stamp's refusal or 0.
+// Prepared is that shard's answer: the intent, and Stamp's refusal or 0.
 type Prepared struct {
 	Intent  uint64
 	Refusal schema.Refusal
@@ -76,7 +76,7 @@ func Remove(tx *catalog.Tx, n schema.Name) {
 	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())
 }
 
-// commitIntent uses up the snapshot's ticket, if that is the one it was stamped with.
+// commitIntent uses up the snapshot's intent, if that is the one it was prepared with.
 func commitIntent(tx *catalog.Tx, req Request, stamped Prepared) error {
 	k := schema.IntentKey(req.To)
 	if stamped.Refusal != 0 {
@@ -95,7 +95,7 @@ func commitIntent(tx *catalog.Tx, req Request, stamped Prepared) error {
 	return nil
 }
 
-// Prepare notes on a snapshot that it may get a name under this ticket.
+// Prepare notes on a snapshot that it may get a name under this intent.
 func Prepare(tx *catalog.Tx, id ids.Snapshot, ticket uint64) error {
 	s, err := tx.Snapshot(id)
 	if err == nil && ticket > s.Intent {
@@ -106,7 +106,7 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, ticket uint64) error {
 }
 
 // Clear makes sure that a snapshot has no name, and can get none under the
-// tickets up to this one. It runs on shard 0.
+// intents up to this one. It runs on shard 0.
 func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
 	if named(&tx.View, id) {
 		return schema.SnapshotNamed
@@ -118,7 +118,7 @@ func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
 	return nil
 }
 
-// ExpireIntents voids those of up to limit tickets whose requests have expired.
+// ExpireIntents voids those of up to limit intents whose requests have expired.
 // Voiding is always safe, because a Naming then starts again.
 func ExpireIntents(tx *catalog.Tx, limit int) {
 	var old []schema.Key

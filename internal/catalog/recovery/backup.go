@@ -36,7 +36,7 @@ func Import(batch *engine.Batch, k, value []byte) {
 	batch.Add(engine.Put, k, value)
 }
 
-// ImportState ends an import. The shard starts paused and unsettled, and may take
+// ImportState ends an import. The shard starts paused and recovering, and may take
 // over the ownership records that the operator saw. A shard that is younger than the
 // backup has no stored state, and starts empty.
 func ImportState(batch *engine.Batch, stored []byte, generation int, records []string) error {

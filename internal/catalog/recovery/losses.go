@@ -15,7 +15,7 @@ import (
 
 // NoteObject takes an object that the store has, and that had no row or only a
 // tombstone. If this history issued its ID, its layer was deleted and an upload has
-// landed late, so it is condemned as a stray. Any other object is unaccounted for.
+// landed late, so it is condemned as an orphan. Any other object is unaccounted for.
 func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	l, found := tx.LayerOrLink(id.Serial)
 	switch {
@@ -34,7 +34,7 @@ func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	return true
 }
 
-// adoptOrphan condemns an object as a stray, which counts against no parent.
+// adoptOrphan condemns an object as an orphan, which counts against no parent.
 func adoptOrphan(tx *catalog.Tx, l schema.Layer) {
 	l.Orphan = true
 	tx.CondemnRow(l, tx.Env.Now)
@@ -127,7 +127,7 @@ func dismissAlarms(tx *catalog.Tx) {
 
 // FoundBefore returns the serial with which an operator can accept the findings so far.
 // It is 0 while another history may be using the same serials. It is also 0 until the
-// shard is settled, since old disks may have marked links whose parents are whole again.
+// shard is recovered, since old disks may have marked links whose parents are whole again.
 func FoundBefore(s *schema.State) uint64 {
 	if s.Serving() != nil || s.Recovery.Recovering() {
 		return 0

@@ -8,7 +8,7 @@ import (
 
 // A restore, a forced start or the loss of a majority's disks takes a shard back in
 // time, and leaves the bucket and the other shards where they were. So it grants
-// nothing until it is settled, and deletes nothing until an operator says so (I12).
+// nothing until it is recovered, and deletes nothing until an operator says so (I12).
 // This file has the phases, and mend.go the work.
 
 const (

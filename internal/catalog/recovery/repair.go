@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Settling is rounds of passes over every shard, until a whole round changes
+// Recovering is rounds of passes over every shard, until a whole round changes
 // nothing (I12). In a pass a shard drops all that rests on a layer whose loss an
 // operator has accepted, and reminds the others of all that it counts on them for. Each step is right
 // whenever it is taken, so shards that have lost nothing go on granting.
@@ -33,7 +33,7 @@ type RepairPage struct {
 	Next []byte         // where the pass goes on, or nil at its end
 }
 
-// Repair settles about limit rows from a page's Next. Nil starts a pass.
+// Repair repairs about limit rows from a page's Next. Nil starts a pass.
 func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 	if len(from) == 0 {
 		from = schema.Table(repairedTables[0])
@@ -155,7 +155,7 @@ func lose(tx *catalog.Tx, serial uint64) {
 	noteChange(tx)
 }
 
-// drop takes a layer out of its family. If it has an object, that is now a stray (I6).
+// drop takes a layer out of its family. If it has an object, that is now an orphan (I6).
 func drop(tx *catalog.Tx, l schema.Layer) {
 	if l.ParentRow != 0 {
 		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))

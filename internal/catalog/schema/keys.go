@@ -17,7 +17,7 @@ import (
 // that their churn never makes the engine rewrite the big tables.
 const (
 	TableState = 'm' // → State
-	TableEra   = 'E' // number of a forced start that has unsettled the shard
+	TableEra   = 'E' // number of a forced start that has begun a recovery of the shard
 
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
@@ -46,7 +46,7 @@ const (
 	TableProposed  = 'p' // place → queued
 	TableCondemned = 'd' // place → queued
 	TableDyingLink = 'e' // place → queued
-	TableLost      = 'z' // layer or link that settling has dropped, and that may still have children or snapshots
+	TableLost      = 'z' // layer or link that recovery has dropped, and that may still have children or snapshots
 
 	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → finding
 	TableUnaccounted = 'U' // serial of an object → finding
@@ -63,7 +63,7 @@ const (
 	TableWatched = 'W' // holder → Watched
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
-	TableIntent  = 'T' // shard and serial of a snapshot → ticket
+	TableIntent  = 'T' // shard and serial of a snapshot → intent
 )
 
 const (

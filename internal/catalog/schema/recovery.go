@@ -18,7 +18,7 @@ const (
 
 // Recovery is the part of the state that is zero until some shard has gone back in time.
 type Recovery struct {
-	// Version is new after each change that settling makes. It is a serial,
+	// Version is new after each change that recovering makes. It is a serial,
 	// because a count would repeat itself after another forced start.
 	Version uint64
 	// These count what was dropped.
@@ -52,7 +52,7 @@ func (r Recovery) Scanned() bool { return r.Phase != PhaseScanning }
 // NotResumed reports whether the operator has yet to resume.
 func (r Recovery) NotResumed() bool { return r.Phase != 0 }
 
-// Err says why the shard is unsettled, if it is.
+// Err says why the shard is recovering, if it is.
 func (r Recovery) Err() error {
 	if r.Recovering() {
 		return ErrRecovering

@@ -21,7 +21,7 @@ func (s Spec) ObjectSize(n int) int64 {
 	return min(s.PartSize(), s.Size-int64(n)*s.PartSize())
 }
 
-// A LayerState only ever moves forward, except that a stray's tombstone is
+// A LayerState only ever moves forward, except that an orphan's tombstone is
 // condemned again. The values are stored, and are those of the API.
 type LayerState uint8
 
@@ -71,7 +71,7 @@ type Layer struct {
 	Depth     uint8  // 1 for a root
 	ParentRow uint64 // the row that this one is a child of: its parent, or a link to it
 	Orphan    bool   // adopted from the bucket; it keeps nothing
-	End       *End   // once it is condemned, unless it was never more than a stray
+	End       *End   // once it is condemned, unless it was never more than an orphan
 
 	Payer       Payer
 	NeverSealed bool // it is open, or was condemned while it was

@@ -18,15 +18,15 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// patience bounds each exchange with the database, which may be frozen.
-const patience = 5 * time.Second
+// timeout bounds each exchange with the database, which may be frozen.
+const timeout = 5 * time.Second
 
 // The SQLSTATEs that schema.sql raises.
 const (
@@ -81,7 +81,7 @@ func Open(o Options) (*Engine, error) {
 		return nil, errors.New(`postgres.url: write it like "postgres://user:password@host:5432/database", and check the files that it names`)
 	}
 	maps.Copy(settings.ConnConfig.RuntimeParams, sessionSettings)
-	settings.ConnConfig.ConnectTimeout = patience
+	settings.ConnConfig.ConnectTimeout = timeout
 	settings.MaxConns = int32(o.Config.Postgres.Readers)
 	e := &Engine{Options: o}
 	e.roster.Store(&roster{})

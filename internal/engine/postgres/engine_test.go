@@ -85,8 +85,8 @@ func TestACommitThatNoStandbyHasIsNeitherAcknowledgedNorRead(t *testing.T) {
 	settings, err := config.LoadLocalPostgres(d.standbys[1].Config)
 	settings.Primary = d.standbys[0].Listen
 	d.check(errors.Join(err, settings.Save(d.standbys[1].Config), d.standbys[1].Start()))
-	heir := d.connect(d.standbys[0])
-	d.exec(heir, `SELECT pg_promote()`, `SELECT pg_create_physical_replication_slot('postgres3')`)
+	transferTarget := d.connect(d.standbys[0])
+	d.exec(transferTarget, `SELECT pg_promote()`, `SELECT pg_create_physical_replication_slot('postgres3')`)
 	d.await("the new primary commits", func() bool { _, err := s.Begin(t.Context()); return err == nil })
 	for key, want := range map[string]bool{"saved": true, "condemned": false} {
 		if _, found, err := s.Get([]byte(key)); found != want || err != nil {

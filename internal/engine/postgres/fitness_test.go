@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 func TestLeasesGoToFitterNodes(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark/tidemark/internal/clock"
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -124,13 +124,13 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	return conn, nil
 }
 
-// leavePatience is how long a stopping node waits for the database.
-const leavePatience = 800 * time.Millisecond
+// leaveTimeout is how long a stopping node waits for the database.
+const leaveTimeout = 800 * time.Millisecond
 
 // Leave implements engine.Engine. Nodes mark themselves one at a time, so when all
 // stop at once, exactly one finds that it is the last.
 func (e *Engine) Leave(ctx context.Context) []ids.Shard {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	var staying int
 	var b pgx.Batch
@@ -164,12 +164,12 @@ func (e *Engine) dropLeases(conn *pgx.Conn) {
 	}
 }
 
-// SetDuty takes a lost node off the list. A node has no replicas, so there is nothing else to order.
-func (e *Engine) SetDuty(ctx context.Context, url string, duty cluster.Duty) ([]ids.Shard, error) {
-	if duty != cluster.Removed {
+// SetNodeState takes a lost node off the list. A node has no replicas, so there is nothing else to order.
+func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error) {
+	if nodeState != cluster.Removed {
 		return nil, fmt.Errorf("%w: with PostgreSQL a node has no replicas; just stop or start it", cluster.ErrRefused)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A node that has just died counts as lost only once its lease has run out.
 	deadline := time.Now().Add(2 * leaseTerm)

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // After a failover, the old primary may run on and still call itself a primary,
@@ -16,8 +16,8 @@ import (
 // now and then. It leaves a server only when the probe hangs there and succeeds on
 // another: a standby that was promoted by mistake draws nobody from a primary that works.
 const (
-	probeEvery    = time.Second
-	probePatience = 3 * time.Second
+	probeEvery   = time.Second
+	probeTimeout = 3 * time.Second
 )
 
 // serverKey is where a connection keeps the time at which its server started. That
@@ -142,7 +142,7 @@ func setHosts(settings *pgconn.Config, hosts []*pgconn.FallbackConfig) {
 // probe commits a row of the node's own. Renewing a lease would not do, because a
 // commit to unlogged tables waits for no standby.
 func (e *Engine) probe(ctx context.Context, conn *pgx.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var b pgx.Batch
 	b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())

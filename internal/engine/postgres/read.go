@@ -102,7 +102,7 @@ func (s *shard) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 // scanDatabase reads ever larger pages from one snapshot. Only the first goes
 // into the cache, so that a full mark does not push everything else out.
 func (s *shard) scanDatabase(from, to string, each func(row) bool) error {
-	ctx, cancel := context.WithTimeout(s.life, patience)
+	ctx, cancel := context.WithTimeout(s.life, timeout)
 	defer cancel()
 	conn, err := s.pool.Acquire(ctx)
 	if err != nil {
@@ -128,7 +128,7 @@ func (s *shard) scanDatabase(from, to string, each func(row) bool) error {
 
 func endScan(conn *pgxpool.Conn) {
 	defer conn.Release()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	_, _ = conn.Exec(ctx, `ROLLBACK`) // if it fails, the pool drops the connection
 }
@@ -139,7 +139,7 @@ type sender interface {
 
 // fetch fills a page, in one round trip with what the batch already has.
 func (s *shard) fetch(db sender, b *pgx.Batch, p *page) error {
-	ctx, cancel := context.WithTimeout(s.life, patience)
+	ctx, cancel := context.WithTimeout(s.life, timeout)
 	defer cancel()
 	b.Queue(s.page, []byte(p.from), []byte(p.to), p.limit).Query(p.decode)
 	if err := db.SendBatch(ctx, b).Close(); err != nil {

@@ -31,7 +31,7 @@ var errWrongDatabase = errors.New("wrong database")
 
 // prepare makes the schema and the shards that are configured and missing.
 func (e *Engine) prepare(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 4*patience)
+	ctx, cancel := context.WithTimeout(ctx, 4*timeout)
 	defer cancel()
 	return pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error {
 		// While we hold this lock no other node can make a shard, and so none can found one.

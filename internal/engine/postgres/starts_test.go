@@ -42,13 +42,13 @@ func (d *database) run(o Options, lead engine.Lead) *Engine {
 // primary as it is.
 func (d *database) failOver() {
 	d.Helper()
-	// The heir must have all that the other standby has.
+	// The transfer target must have all that the other standby has.
 	d.standbys[1].Kill()
-	heir := d.connect(d.standbys[0])
+	transferTarget := d.connect(d.standbys[0])
 	var end string
 	d.check(d.connect(d.primary).QueryRow(d.Context(), `SELECT pg_current_wal_flush_lsn()::text`).Scan(&end))
-	d.awaitSQL(heir, `pg_last_wal_replay_lsn() >= '`+end+`'`)
-	d.exec(heir, `SELECT pg_promote()`, `SELECT pg_create_physical_replication_slot('postgres3')`)
+	d.awaitSQL(transferTarget, `pg_last_wal_replay_lsn() >= '`+end+`'`)
+	d.exec(transferTarget, `SELECT pg_promote()`, `SELECT pg_create_physical_replication_slot('postgres3')`)
 	settings, err := config.LoadLocalPostgres(d.standbys[1].Config)
 	d.check(err)
 	settings.Primary = d.standbys[0].Listen
@@ -156,9 +156,9 @@ func TestNodesLeaveAnOldPrimary(t *testing.T) {
 			if fate == "freezes" {
 				d.primary.Freeze()
 			}
-			heir := d.connect(d.standbys[0])
-			d.awaitSQL(heir, `count(*) = 2 FROM tidemark.nodes`)
-			d.awaitSQL(heir, `home = tidemark.home(0) AND seq = 1 FROM tidemark.shards`)
+			transferTarget := d.connect(d.standbys[0])
+			d.awaitSQL(transferTarget, `count(*) = 2 FROM tidemark.nodes`)
+			d.awaitSQL(transferTarget, `home = tidemark.home(0) AND seq = 1 FROM tidemark.shards`)
 		})
 	}
 }

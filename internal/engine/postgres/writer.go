@@ -57,7 +57,7 @@ type writer struct {
 }
 
 func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	w := &writer{shard: s, token: engine.NewColdStart(), wake: make(chan struct{}, 1)}
 	w.conn, err = s.connect(ctx, fmt.Sprint("arbiter of shard ", s.id), func(_ *pgconn.PgConn, n *pgconn.Notice) {
@@ -141,7 +141,7 @@ func (w *writer) retire() {
 }
 
 func (w *writer) write(commits []*commit) error {
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	ctx, cancel := context.WithTimeout(w.ctx, timeout)
 	defer cancel()
 	guard := commits[0].guard
 	var b pgx.Batch

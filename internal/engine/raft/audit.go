@@ -11,8 +11,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 

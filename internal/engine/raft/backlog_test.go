@@ -21,7 +21,7 @@ func TestAFollowerThatCannotApplyStopsTakingEntries(t *testing.T) {
 	c := newCluster(t, 3, 1, 3)
 	c.tuning.checkpointBytes = 256 << 10
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	slow := c.others(c.write(0, "k", "v"))[0]
 	release := slow.blockRows()
 	r := slow.engine.Load().running(0)

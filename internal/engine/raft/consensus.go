@@ -15,7 +15,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
@@ -46,7 +46,7 @@ type consensus struct {
 	toApply   []task
 
 	// quiet is set while Raft takes an acknowledgement. It then sends empty messages only to
-	// spread the news of a commit, which the next entries or the next pulse bring as well.
+	// spread the news of a commit, which the next entries or the next heartbeat bring as well.
 	quiet      bool
 	hadQuorum  time.Time
 	stood      *candidacy      // its last
@@ -97,10 +97,10 @@ func (r *replica) startRaft() error {
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 		})
 		if err != nil {
-			r.fuse.Blow(err)
+			r.breaker.Trip(err)
 		}
 	})
-	return r.fuse.Err()
+	return r.breaker.Err()
 }
 
 // stopRaft ends all of the replica's traffic at once, and for good.
@@ -114,7 +114,7 @@ func (r *replica) stopRaft() {
 func (r *replica) drive(event func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.node == nil || r.fuse.Failed() {
+	if r.node == nil || r.breaker.Failed() {
 		return
 	}
 	r.guarded(func() {
@@ -129,7 +129,7 @@ func (r *replica) guarded(work func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			r.node = nil
-			r.fuse.Blow(fmt.Errorf("raft: %v\n%s", cause, debug.Stack()))
+			r.breaker.Trip(fmt.Errorf("raft: %v\n%s", cause, debug.Stack()))
 		}
 	}()
 	work()
@@ -163,7 +163,7 @@ func (r *replica) Synced() {
 func (r *replica) Loaded() {
 	r.drive(func() {
 		r.followers.Range(func(id, p any) bool {
-			if p.(*progress).silence() < heirHeard {
+			if p.(*progress).silence() < targetHeard {
 				r.resend(id.(uint64))
 			}
 			return true
@@ -403,7 +403,7 @@ func (r *replica) transfer(to uint64) {
 // checkHandover gives up soon if the other voter has fallen silent, and later if it is only slow.
 func (r *replica) checkHandover(now time.Time) {
 	h := r.handover
-	if h == nil || now.Sub(h.began) < handoverPatience && r.progress(h.to).silence() < heirHeard {
+	if h == nil || now.Sub(h.began) < handoverTimeout && r.progress(h.to).silence() < targetHeard {
 		return
 	}
 	r.handover = nil

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // hangLog keeps the node from finishing any write to its log.
@@ -24,7 +24,7 @@ func TestALeaderWhoseDiskHangsCommitsAndHandsOver(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	var hung *testNode
 	release := func() {}
 	// On a starved machine, it may hand over before the commit is through.
@@ -50,7 +50,7 @@ func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
 	for _, withLeader := range []bool{true, false} {
 		c := newCluster(t, 3, 1, 3)
 		c.start(c.nodes...)
-		c.settle(3)
+		c.awaitBalance(3)
 		c.eventually(func() error {
 			return c.try(0, func(lead *testLead, guard engine.Guard) error {
 				hung := c.others(lead.node)
@@ -76,7 +76,7 @@ func TestNoVoteIsGivenBeforeItIsDurable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader := c.write(0, "k", "v")
 	others := c.others(leader)
 	release := others[0].hangLog()
@@ -91,21 +91,21 @@ func TestNoVoteIsAskedForBeforeTheTermIsDurable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	c.eventually(func() error {
 		leader := c.write(0, "k", "v")
-		heir := c.others(leader)[0]
-		heir.awaitRow("k", "v")
-		before := heir.hosted(0)
-		defer heir.hangLog()()
+		transferTarget := c.others(leader)[0]
+		transferTarget.awaitRow("k", "v")
+		before := transferTarget.hosted(0)
+		defer transferTarget.hangLog()()
 		leader.engine.Load().running(0).transfer(before.ID)
 		for range 10 {
 			time.Sleep(tick)
-			if r := heir.engine.Load().running(0); r.leadsIn() > before.Term {
+			if r := transferTarget.engine.Load().running(0); r.leadsIn() > before.Term {
 				t.Fatal("it leads in a term that its disk does not know")
 			}
 		}
-		if heir.hosted(0).Term == before.Term {
+		if transferTarget.hosted(0).Term == before.Term {
 			return errors.New("it has not stood")
 		}
 		return nil
@@ -119,7 +119,7 @@ func TestARestartedLeaderServesItsWholeLog(t *testing.T) {
 	c.tuning.checkpointEntries = 5
 	c.tuning.keptCheckpoints = 1000
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	behind := c.others(c.write(0, "k", "first"))[0]
 	behind.awaitRow("k", "first")
 	behind.stop()
@@ -148,14 +148,14 @@ func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	n := c.nodes[0]
 	shard := func(id int) string { return filepath.Join(n.dir, fmt.Sprintf(shardDir, id)) }
 	n.stop()
 	backup := t.TempDir()
 	c.must(os.CopyFS(backup, os.DirFS(shard(1))))
 	n.start()
-	c.settle(3)
+	c.awaitBalance(3)
 	c.write(0, "k", "v")
 	c.write(1, "k", "v")
 	c.write(2, "k", "v")
@@ -177,7 +177,7 @@ func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
 		return nil
 	})
 	c.isolate("")
-	c.settle(3)
+	c.awaitBalance(3)
 	c.want(1, "k", "v")
 	c.want(2, "k", "v")
 }
@@ -186,7 +186,7 @@ func TestAHandoverThatFailsOnlyDelaysCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	gone := c.others(c.write(0, "k", "v"))[0]
 	id := gone.hosted(0).ID
 	gone.stop()

@@ -11,8 +11,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -95,7 +95,7 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 	for id := range damages {
 		c.write(ids.Shard(id), "k", value)
 	}
-	c.settle(3)
+	c.awaitBalance(3)
 	c.eventually(everywhere)
 	n.stop()
 	for id, damage := range damages {
@@ -104,7 +104,7 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 	c.must(flipBit(filepath.Join(n.dir, "members")))
 	n.start()
 	c.eventually(everywhere)
-	c.settle(3)
+	c.awaitBalance(3)
 }
 
 // Nothing reads the damaged row here but the digests.
@@ -144,14 +144,14 @@ func TestAPanicInRaftStopsOnlyItsReplica(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader := c.write(0, "k", "before")
 	n := c.others(leader)[0]
 	victim, bystander := n.engine.Load().running(0), n.engine.Load().running(1)
 	c.eventually(func() error {
 		forged := &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(leader.hosted(0).ID), To: &victim.id, Term: new(n.hosted(0).Term), Commit: new(uint64(1 << 40))}
 		leader.engine.Load().network.send(n.url, 0, forged)
-		if err := victim.fuse.Err(); err == nil || !strings.Contains(err.Error(), "is out of range") {
+		if err := victim.breaker.Err(); err == nil || !strings.Contains(err.Error(), "is out of range") {
 			return fmt.Errorf("the fuse says %v", err)
 		}
 		return nil
@@ -214,7 +214,7 @@ func TestReplicasThatDifferAreTrouble(t *testing.T) {
 	}
 	restart(true)
 
-	c.settle(3)
+	c.awaitBalance(3)
 	n.stop()
 	n.wipe()
 	wantTrouble(true)
@@ -233,7 +233,7 @@ func TestAFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	first := c.write(0, "k", "before")
 	first.free.Store(50)
 	c.eventually(func() error {

@@ -23,7 +23,7 @@ const (
 	// A pre-vote is repeated after this long, and then less and less often.
 	firstPreVoteRetry = 75 * time.Millisecond
 	// An election gets between this long and twice as long, for two syncs and a round trip.
-	electionPatience = 300 * time.Millisecond
+	electionTimeout = 300 * time.Millisecond
 	// A timer that is this late shows that this process stood still, and not the leader.
 	// The messages that came meanwhile then get as long to be read.
 	ownPause = 30 * time.Millisecond
@@ -116,7 +116,7 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if ownTerm > max(d.ownTerm, d.term) { // an election is under way
-		d.notBefore = now.Add(electionPatience + rand.N(electionPatience))
+		d.notBefore = now.Add(electionTimeout + rand.N(electionTimeout))
 	}
 	d.ownTerm = ownTerm
 	wait := max(d.lastSign.Add(d.timeout()).Sub(now), d.notBefore.Sub(now))
@@ -124,6 +124,6 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 		return min(wait, shortestSilence)
 	}
 	d.notBefore = now.Add(d.retry)
-	d.retry = min(2*d.retry, electionPatience)
+	d.retry = min(2*d.retry, electionTimeout)
 	return 0
 }

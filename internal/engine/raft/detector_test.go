@@ -17,7 +17,7 @@ func standsAfter(d *detector, now time.Time, ownTerm uint64) (waited time.Durati
 }
 
 func TestTheDetectorsTimeoutFollowsRecentSilences(t *testing.T) {
-	const pulse = 40 * time.Millisecond
+	const heartbeat = 40 * time.Millisecond
 	now := time.Now()
 	d := newDetector(now, 7)
 	for _, step := range []struct {
@@ -25,13 +25,13 @@ func TestTheDetectorsTimeoutFollowsRecentSilences(t *testing.T) {
 		times int
 		want  time.Duration
 	}{
-		{pulse, 5, shortestSilence},
+		{heartbeat, 5, shortestSilence},
 		{time.Minute, 1, shortestSilence}, // an outage
-		{pulse, 5, shortestSilence},
-		{3 * pulse, 1, 6 * pulse},
-		{pulse, 5, 6 * pulse},
-		{10 * pulse, 1, longestSilence},
-		{pulse, int(silenceMemory/pulse) + 1, shortestSilence},
+		{heartbeat, 5, shortestSilence},
+		{3 * heartbeat, 1, 6 * heartbeat},
+		{heartbeat, 5, 6 * heartbeat},
+		{10 * heartbeat, 1, longestSilence},
+		{heartbeat, int(silenceMemory/heartbeat) + 1, shortestSilence},
 	} {
 		for range step.times {
 			now = now.Add(step.gap)
@@ -58,7 +58,7 @@ func TestTheDetectorLeavesTimeForAnElection(t *testing.T) {
 	if got := standsAfter(d, now, 7); got != 0 {
 		t.Errorf("it waits %v for a leader that has gone", got)
 	}
-	if got := standsAfter(d, now, 8); got < electionPatience {
+	if got := standsAfter(d, now, 8); got < electionTimeout {
 		t.Errorf("it cuts an election short after %v", got)
 	}
 	now = now.Add(time.Second)

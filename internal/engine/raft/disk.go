@@ -9,9 +9,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/dirs"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
@@ -38,7 +38,7 @@ const (
 	givenUpDir  = "given-up-%d-%d"
 )
 
-// findReplicas gives each shard on disk a keeper, before the node can be asked
+// findReplicas gives each shard on disk a supervisor, before the node can be asked
 // what it holds, and opens the write-ahead log for them.
 func (e *Engine) findReplicas() error {
 	var streams []string
@@ -51,7 +51,7 @@ func (e *Engine) findReplicas() error {
 		if err != nil {
 			return err
 		}
-		k := e.addKeeper(ids.Shard(shard), slices.Max(append(replicas, 0)))
+		k := e.addSupervisor(ids.Shard(shard), slices.Max(append(replicas, 0)))
 		streams = append(streams, raftlog.StreamDir(k.replicaDir(k.id)))
 	}
 	e.wal, err = wal.Open(wal.Options{Dir: filepath.Join(e.opts.Dir, walDir), Streams: streams, Log: e.opts.Log})
@@ -72,16 +72,16 @@ func numbered(dir, format string) (numbers []uint64, err error) {
 
 // A disk is one replica's open files.
 type disk struct {
-	fuse *fuse.Fuse
-	mark *marks.Mark
-	log  *raftlog.Log
-	rows *rows.Rows
+	breaker *breaker.Breaker
+	mark    *marks.Mark
+	log     *raftlog.Log
+	rows    *rows.Rows
 }
 
 // openDisk opens or creates a replica's files. The caller closes the disk even
 // after an error, when it has what could be opened.
-func (k *keeper) openDisk(id uint64) (*disk, error) {
-	d, dir := &disk{fuse: fuse.New()}, k.replicaDir(id)
+func (k *supervisor) openDisk(id uint64) (*disk, error) {
+	d, dir := &disk{breaker: breaker.New()}, k.replicaDir(id)
 	var err error
 	d.mark, err = k.e.marks.Mark(k.shard, id)
 	if err != nil {
@@ -93,14 +93,14 @@ func (k *keeper) openDisk(id uint64) (*disk, error) {
 	// Even beside damaged rows, the log can say how far the shard had committed.
 	applied := uint64(math.MaxUint64)
 	var rowsErr error
-	d.rows, rowsErr = fuse.Get(d.fuse, func() (*rows.Rows, error) {
-		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Fuse: d.fuse, Log: k.log})
+	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
+		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Breaker: d.breaker, Log: k.log})
 	})
 	if rowsErr == nil {
 		applied = d.rows.Applied()
 	}
 	d.log, err = raftlog.Open(raftlog.Options{
-		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Mark: d.mark, Fuse: d.fuse, Log: k.log,
+		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Mark: d.mark, Breaker: d.breaker, Log: k.log,
 		Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
 	})
 	err = errors.Join(rowsErr, err)
@@ -128,16 +128,16 @@ func (d *disk) status() (status cluster.Replica) {
 }
 
 func (d *disk) close() error {
-	defer d.fuse.Close()
+	defer d.breaker.Close()
 	var rowsErr, logErr error
 	if d.rows != nil {
-		if d.fuse.Err() == nil {
-			rowsErr = d.fuse.Do(d.rows.Flush) // spares the next start a replay
+		if d.breaker.Err() == nil {
+			rowsErr = d.breaker.Do(d.rows.Flush) // spares the next start a replay
 		}
-		rowsErr = errors.Join(rowsErr, d.fuse.Finish(d.rows.Close))
+		rowsErr = errors.Join(rowsErr, d.breaker.Finish(d.rows.Close))
 	}
 	if d.log != nil {
-		logErr = d.fuse.Finish(d.log.Close)
+		logErr = d.breaker.Finish(d.log.Close)
 	}
 	return errors.Join(rowsErr, logErr, d.mark.Close())
 }

@@ -23,18 +23,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
-	"github.com/tidemark/tidemark/internal/certs"
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
-	"github.com/tidemark/tidemark/internal/health"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 // Options configure an Engine.
@@ -99,7 +99,7 @@ type Engine struct {
 	cache    *pebble.Cache
 	rebuilds *rate.Limiter
 	intake   intake
-	strain   strain
+	throttle throttle
 	room     atomic.Int32
 	stopping atomic.Bool
 	stopped  atomic.Bool
@@ -108,8 +108,8 @@ type Engine struct {
 	lastFailing atomic.Pointer[time.Time]
 	elected     [ids.MaxShards]atomic.Pointer[newLeader]
 
-	// keepers is replaced and never changed, because every message looks at it.
-	keepers atomic.Pointer[map[ids.Shard]*keeper]
+	// supervisors is replaced and never changed, because every message looks at it.
+	supervisors atomic.Pointer[map[ids.Shard]*supervisor]
 
 	mu      sync.Mutex
 	fitness cluster.Fitness
@@ -141,7 +141,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
-	e.keepers.Store(&map[ids.Shard]*keeper{})
+	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	e.openMarks()
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
 	e.peers, err = gossip.Open(gossip.Options{
@@ -156,7 +156,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
-	e.peers.Learn(0, cluster.Charter(founders[:min(opts.Config.Replicas, len(founders))]))
+	e.peers.Learn(0, cluster.BootstrapConfig(founders[:min(opts.Config.Replicas, len(founders))]))
 	return e, nil
 }
 
@@ -189,10 +189,10 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 		watched = time.Now()
 		for shard, members := range e.peers.Members() {
 			if members.At(e.self.URL) != 0 {
-				e.addKeeper(shard, 0)
+				e.addSupervisor(shard, 0)
 			}
 		}
-		for shard, k := range *e.keepers.Load() {
+		for shard, k := range *e.supervisors.Load() {
 			if !started[shard] {
 				started[shard] = true
 				workers.Go(func() { k.run(ctx, lead) })
@@ -216,23 +216,23 @@ func pause(ctx context.Context, news <-chan struct{}) {
 	}
 }
 
-// addKeeper makes sure that a shard has a keeper. id is the replica on disk, or 0.
+// addSupervisor makes sure that a shard has a supervisor. id is the replica on disk, or 0.
 // Only Open and Run call it.
-func (e *Engine) addKeeper(shard ids.Shard, id uint64) *keeper {
-	if e.keeper(shard) == nil {
-		keepers := maps.Clone(*e.keepers.Load())
-		keepers[shard] = newKeeper(e, shard, id)
-		e.keepers.Store(&keepers)
+func (e *Engine) addSupervisor(shard ids.Shard, id uint64) *supervisor {
+	if e.supervisor(shard) == nil {
+		supervisors := maps.Clone(*e.supervisors.Load())
+		supervisors[shard] = newSupervisor(e, shard, id)
+		e.supervisors.Store(&supervisors)
 	}
-	return e.keeper(shard)
+	return e.supervisor(shard)
 }
 
-// keeper returns nil if the node has never had a replica of the shard.
-func (e *Engine) keeper(shard ids.Shard) *keeper { return (*e.keepers.Load())[shard] }
+// supervisor returns nil if the node has never had a replica of the shard.
+func (e *Engine) supervisor(shard ids.Shard) *supervisor { return (*e.supervisors.Load())[shard] }
 
 // replicas returns those that are past the gate.
 func (e *Engine) replicas() (running []*replica) {
-	for _, k := range *e.keepers.Load() {
+	for _, k := range *e.supervisors.Load() {
 		if r := k.phase.Load().replica; r != nil {
 			running = append(running, r)
 		}
@@ -242,7 +242,7 @@ func (e *Engine) replicas() (running []*replica) {
 
 // running returns the node's replica of a shard if it is past the gate, or nil.
 func (e *Engine) running(shard ids.Shard) *replica {
-	if k := e.keeper(shard); k != nil {
+	if k := e.supervisor(shard); k != nil {
 		return k.phase.Load().replica
 	}
 	return nil
@@ -258,7 +258,7 @@ func (e *Engine) report() cluster.Report {
 	report.Fitness = e.fitness
 	report.Speed = e.speed
 	e.mu.Unlock()
-	for shard, k := range *e.keepers.Load() {
+	for shard, k := range *e.supervisors.Load() {
 		if status := k.status(); status.ID != 0 {
 			report.Hosted[shard] = status
 		}

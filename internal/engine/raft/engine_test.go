@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/enginetest"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -19,7 +19,7 @@ func TestConformance(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, nodes, 9, 3)
 			c.start(c.nodes...)
-			c.settle(nodes)
+			c.awaitBalance(nodes)
 			next := ids.Shard(0)
 			enginetest.Run(t, func(*testing.T) engine.Shard {
 				next++
@@ -47,12 +47,12 @@ func TestLeadersSpreadFailOverAndDriftBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 5, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	victim := c.write(2, "a", "1")
 	victim.stop()
 	c.want(2, "a", "1")
 	victim.start()
-	c.settle(3)
+	c.awaitBalance(3)
 
 	terms := func() (sum uint64) {
 		for id := range ids.Shard(5) {
@@ -63,7 +63,7 @@ func TestLeadersSpreadFailOverAndDriftBack(t *testing.T) {
 	}
 	c.eventually(func() error {
 		before := terms()
-		time.Sleep(3 * settle)
+		time.Sleep(3 * awaitBalance)
 		if after := terms(); after != before {
 			return fmt.Errorf("leaders keep changing: the terms add up to %d, then to %d", before, after)
 		}
@@ -75,7 +75,7 @@ func TestALeaderThatIsCutOffStopsLeading(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	old := c.leading(0)
 	epoch, err := old.Begin(t.Context())
 	c.must(err)

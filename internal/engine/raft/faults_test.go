@@ -68,7 +68,7 @@ func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
 	nap := func() { time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond) }
 	backups := map[*testNode]func(){}
 	for round := range *rounds {
-		c.settle(replicas)
+		c.awaitBalance(replicas)
 		var victims []*testNode
 		for _, i := range random.Perm(len(c.nodes))[:1+random.IntN(len(c.nodes))] {
 			victims = append(victims, c.nodes[i])
@@ -88,7 +88,7 @@ func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
 		nap()
 		c.isolate("")
 	}
-	c.settle(replicas)
+	c.awaitBalance(replicas)
 	cancel()
 	load.Wait()
 	for id, count := range counts {

@@ -7,8 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/delay"
+	"github.com/tidemark/tidemark/internal/base/delay"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // allow sees each message, in or out, under the replica's lock. Raft expects to lose any, so dropping one
@@ -16,7 +16,7 @@ import (
 //
 // It enforces the floor: the replica neither hears nor sends a request for
 // votes on behalf of a log that may lack what it once acknowledged. It also sends
-// nothing to a removed replica, which a muster counts on. The rest only saves
+// nothing to a removed replica, which a poll counts on. The rest only saves
 // time or space (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
 	incoming := m.GetTo() == r.id
@@ -47,7 +47,7 @@ func (r *replica) allow(m *pb.Message) bool {
 			p.acks.Done(m.GetIndex(), now)
 		}
 	case pb.MsgHeartbeatResp:
-		return false // the next pulse says the same
+		return false // the next heartbeat says the same
 	}
 	return true
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 func TestOfTwoCandidatesAtOnceOneGivesWay(t *testing.T) {

@@ -8,20 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// vouchPatience is how long a replica tries only for the gentle way in. A
-// muster deposes the leader, which then costs an election.
-const vouchPatience = 2 * time.Second
+// confirmQuorumTimeout is how long a replica tries only for the gentle way in. A
+// poll deposes the leader, which then costs an election.
+const confirmQuorumTimeout = 2 * time.Second
 
-// damagePatience is how long a damaged replica waits to be rebuilt before it
+// damageTimeout is how long a damaged replica waits to be rebuilt before it
 // tries its own data again, which may be all there is.
-const damagePatience = 30 * time.Second
+const damageTimeout = 30 * time.Second
 
 // awaitPass holds a replica at the start gate. since is a time after its last
 // run ended.
-func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
+func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
 	waiting := phase{state: cluster.Waiting, disk: d}
 	if k.damage != nil {
 		waiting.state = cluster.Damaged
@@ -36,14 +36,14 @@ func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (clust
 			answer <- k.override(d)
 		default:
 		}
-		if err := d.fuse.Err(); err != nil && k.damage == nil {
+		if err := d.breaker.Err(); err != nil && k.damage == nil {
 			return cluster.Pass{}, err
 		}
-		if k.damage != nil && time.Since(began) > damagePatience {
+		if k.damage != nil && time.Since(began) > damageTimeout {
 			k.damage = nil
 			break
 		}
-		pass, err := k.tryPass(ctx, d, since, time.Since(began) < vouchPatience)
+		pass, err := k.tryPass(ctx, d, since, time.Since(began) < confirmQuorumTimeout)
 		if err == nil {
 			return pass, nil
 		}
@@ -56,7 +56,7 @@ func (k *keeper) awaitPass(ctx context.Context, d *disk, since time.Time) (clust
 	return cluster.Pass{}, errRestart
 }
 
-func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently bool) (cluster.Pass, error) {
+func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, gently bool) (cluster.Pass, error) {
 	if k.e.room.Load() == exhausted {
 		return cluster.Pass{}, ErrFull
 	}
@@ -78,36 +78,36 @@ func (k *keeper) tryPass(ctx context.Context, d *disk, since time.Time, gently b
 		}
 	}
 	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
-		if pass, err := k.askToVouch(ctx); err == nil || gently {
+		if pass, err := k.askQuorum(ctx); err == nil || gently {
 			return pass, err
 		}
 	}
 	view := k.e.peers.View()
-	pass, err := k.muster(ctx, view, since)
+	pass, err := k.pollVoters(ctx, view, since)
 	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil {
 		return pass, err
 	}
-	if !view.Chartered(k.shard) {
+	if !view.Bootstrapped(k.shard) {
 		return pass, fmt.Errorf("%w; in a new cluster, give all nodes the same founders and replicas", err)
 	}
 	if err := k.found(ctx, d, view.Members[k.shard]); err != nil {
 		return cluster.Pass{}, err
 	}
-	return k.muster(ctx, k.e.peers.View(), since)
+	return k.pollVoters(ctx, k.e.peers.View(), since)
 }
 
 // recall returns what the replica's last run had in memory, if it has forgotten nothing.
-func (k *keeper) recall(d *disk) (cluster.Memory, bool) {
+func (k *supervisor) recall(d *disk) (cluster.Memory, bool) {
 	if k.damage != nil {
 		return cluster.Memory{}, false
 	}
 	return d.log.Recall()
 }
 
-// muster returns a pass whose term also says what kind of start this is. Every
+// pollVoters returns a pass whose term also says what kind of start this is. Every
 // majority has a replica that got such a pass, so every later leader knows.
-func (k *keeper) muster(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
-	pass, err := view.Muster(k.shard, since)
+func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
+	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
 		return pass, err
 	}
@@ -125,7 +125,7 @@ func (k *keeper) muster(ctx context.Context, view cluster.View, since time.Time)
 		k.served = time.Now()
 	}
 	// The founding may have ended only after the voters said that they were empty.
-	_, err = view.Muster(k.shard, k.served)
+	_, err = view.PollVoters(k.shard, k.served)
 	if err != nil {
 		return cluster.Pass{}, err
 	}
@@ -136,14 +136,14 @@ func (k *keeper) muster(ctx context.Context, view cluster.View, since time.Time)
 
 // hasServed asks the bucket too, because the one log that is left may be from the
 // moment of the founding.
-func (k *keeper) hasServed(ctx context.Context, view cluster.View) (bool, error) {
+func (k *supervisor) hasServed(ctx context.Context, view cluster.View) (bool, error) {
 	if view.Committed(k.shard) {
 		return true, nil
 	}
 	return k.askBucket(ctx)
 }
 
-func (k *keeper) askBucket(ctx context.Context) (served bool, err error) {
+func (k *supervisor) askBucket(ctx context.Context) (served bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	served, err = k.e.opts.Founded(ctx, k.shard)
@@ -153,7 +153,7 @@ func (k *keeper) askBucket(ctx context.Context) (served bool, err error) {
 	return served, nil
 }
 
-func (k *keeper) found(ctx context.Context, d *disk, charter cluster.Members) error {
+func (k *supervisor) found(ctx context.Context, d *disk, bootstrapConfig cluster.Members) error {
 	served, err := k.askBucket(ctx)
 	if err != nil {
 		return err
@@ -161,31 +161,31 @@ func (k *keeper) found(ctx context.Context, d *disk, charter cluster.Members) er
 	if served {
 		return fmt.Errorf("%w, but the shard has served before; bring back one of its disks", cluster.ErrBlank)
 	}
-	return d.log.Found(charter)
+	return d.log.Found(bootstrapConfig)
 }
 
-// A voucher says that a leader has just committed an entry in this term.
-type voucher struct {
+// A quorumConfirmation says that a leader has just committed an entry in this term.
+type quorumConfirmation struct {
 	Term    uint64
 	Members cluster.Members
 	// Welcome says that no run of the asking replica has yet spoken to any leader.
 	Welcome bool `json:",omitempty"`
 }
 
-// askToVouch has the others commit, change leader and commit again. After the
+// askQuorum has the others commit, change leader and commit again. After the
 // first commit, nothing rests on what this replica may have forgotten. After
 // the change, no leader remembers it either. A replica that is welcomed
 // needs no change, since there is nothing to remember.
-func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+func (k *supervisor) askQuorum(ctx context.Context) (cluster.Pass, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmQuorumTimeout)
 	defer cancel()
 	var first uint64
 	err := errors.New("the shard has no leader")
 	for ctx.Err() == nil {
 		changed := k.e.peers.Changed()
 		if leader := k.e.Leader(k.shard); leader != "" {
-			var v voucher
-			url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, vouchPath, k.shard, k.id, first)
+			var v quorumConfirmation
+			url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, confirmQuorumPath, k.shard, k.id, first)
 			if err = k.e.self.Call(ctx, http.MethodPost, url, &v); err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
@@ -205,22 +205,22 @@ func (k *keeper) askToVouch(ctx context.Context) (cluster.Pass, error) {
 	return cluster.Pass{}, err
 }
 
-// vouch commits an entry for a replica at the gate, or steps down if this one
+// confirmQuorum commits an entry for a replica at the gate, or steps down if this one
 // leads in the term resign.
-func (r *replica) vouch(asker, resign uint64) (voucher, error) {
+func (r *replica) confirmQuorum(asker, resign uint64) (quorumConfirmation, error) {
 	s := r.leading.Load()
 	if s == nil {
-		return voucher{}, errNotLeading
+		return quorumConfirmation{}, errNotLeading
 	}
 	if s.term == resign {
 		r.resign.Store(resign)
 		r.nudge()
-		return voucher{}, errors.New("the leader is stepping down")
+		return quorumConfirmation{}, errors.New("the leader is stepping down")
 	}
 	if _, err := s.do(barrier); err != nil {
-		return voucher{}, err
+		return quorumConfirmation{}, err
 	}
-	return voucher{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
+	return quorumConfirmation{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
 }
 
 // welcome reports, once, that this leader added a replica. The replica cannot know
@@ -232,7 +232,7 @@ func (r *replica) welcome(id, term uint64) bool {
 }
 
 // override makes this replica's log the truth, on an operator's word.
-func (k *keeper) override(d *disk) error {
+func (k *supervisor) override(d *disk) error {
 	o, stalled := k.e.peers.View().Override(k.shard)
 	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {
 		return errors.New("the shard's state has changed; run the command again")

@@ -11,8 +11,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // oneSurvivor sets up the loss that plain Raft suffers: A and B commit while C
@@ -28,7 +28,7 @@ func oneSurvivor(t *testing.T) (cl *testCluster, a, b, c *testNode) {
 	rollBack := b.backUp()
 	b.start()
 	b.awaitRow("k", "old")
-	cl.settle(3) // until B has reached its floor, A and B are no majority
+	cl.awaitBalance(3) // until B has reached its floor, A and B are no majority
 	c.stop()
 	cl.write(0, "k", "acknowledged")
 	cl.stop(a, b)
@@ -141,7 +141,7 @@ func TestDisksFromBeforeAChangeOfMembers(t *testing.T) {
 	rollBacks := []func(){old[0].backUp(), old[1].backUp()}
 	c.config.Replicas = 5
 	c.start(c.nodes...)
-	c.settle(5)
+	c.awaitBalance(5)
 	informed.stop()
 	c.write(0, "k", "acknowledged")
 	c.stop(c.nodes...)
@@ -164,7 +164,7 @@ func TestForgottenVotesWithFiveReplicas(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1, 5)
 	c.start(c.nodes...)
-	c.settle(5)
+	c.awaitBalance(5)
 	followers := c.others(c.write(0, "k", "v"))
 	absent, forgetful := followers[0], followers[1]
 	absent.awaitRow("k", "v")
@@ -190,7 +190,7 @@ func TestARemovedReplicaGetsNoAnswer(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	n, gone := c.nodes[0], c.nodes[2]
 	e, id := n.engine.Load(), gone.hosted(0).ID
 	members := e.peers.Members()[0]
@@ -247,7 +247,7 @@ func TestAnOldDiskDoesNotElectItself(t *testing.T) {
 	rollBack := n.backUp()
 	c.config.Replicas = 3
 	n.start()
-	c.settle(3)
+	c.awaitBalance(3)
 	c.write(0, "k", "acknowledged")
 	n.stop()
 	rollBack()
@@ -286,7 +286,7 @@ func TestForceStart(t *testing.T) {
 	}
 	// The replica that was given up must not bring its history back.
 	a.start()
-	cl.settle(3)
+	cl.awaitBalance(3)
 	cl.write(0, "later", "v")
 	a.awaitRow("later", "v")
 	a.awaitRow("k", "old")

@@ -10,21 +10,21 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
-	statusPath   = "/cluster/status"
-	raftPath     = "/cluster/raft/"
-	messagesPath = raftPath + "messages"
-	pulsesPath   = raftPath + "pulses"
+	statusPath     = "/cluster/status"
+	raftPath       = "/cluster/raft/"
+	messagesPath   = raftPath + "messages"
+	heartbeatsPath = raftPath + "pulses"
 
 	// These end in a shard's number.
-	rebuildPath = raftPath + "rebuild/"
-	vouchPath   = "/cluster/vouch/"
-	forcePath   = "/cluster/force/"
+	rebuildPath       = raftPath + "rebuild/"
+	confirmQuorumPath = "/cluster/vouch/"
+	forcePath         = "/cluster/force/"
 )
 
 // Status is what a node tells an operator.
@@ -41,12 +41,12 @@ func (e *Engine) Handler() http.Handler {
 	mux.Handle("GET "+gossip.Path, e.peers)
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+messagesPath, e.serveMessages)
-	mux.HandleFunc("GET "+pulsesPath, e.servePulses)
+	mux.HandleFunc("GET "+heartbeatsPath, e.serveHeartbeats)
 	mux.HandleFunc("GET "+rebuildPath+"{shard}", e.withReplica((*replica).serveRebuild))
-	mux.HandleFunc("POST "+vouchPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
+	mux.HandleFunc("POST "+confirmQuorumPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
 		asker, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
 		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // nor is a term
-		v, err := r.vouch(asker, resign)
+		v, err := r.confirmQuorum(asker, resign)
 		gossip.Answer(w, v, err)
 	}))
 	mux.HandleFunc("POST "+forcePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
@@ -54,7 +54,7 @@ func (e *Engine) Handler() http.Handler {
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		caller := gossip.CallerOf(req)
-		// This comes before any answer, so every voter that a muster has heard knows who asked.
+		// This comes before any answer, so every voter that a poll has heard knows who asked.
 		if caller.Marks != "" && caller.Repository == e.self.Repository {
 			e.marks.Meet(caller.URL, caller.Marks)
 		}
@@ -99,10 +99,10 @@ func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	gossip.Answer(w, status, nil)
 }
 
-// force hands an operator's override to the shard's keeper. One that is not
+// force hands an operator's override to the shard's supervisor. One that is not
 // taken up in time is withdrawn.
 func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
-	k := e.keeper(shard)
+	k := e.supervisor(shard)
 	if o, stalled := e.peers.View().Override(shard); !stalled || o.Survivor != e.self.URL {
 		return errors.New("the shard's state has changed; run the command again")
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// A replica whose log has not finished a write for diskPatience does not stand for
+// A replica whose log has not finished a write for diskTimeout does not stand for
 // election, and may hand over if it leads.
-const diskPatience = 500 * time.Millisecond
+const diskTimeout = 500 * time.Millisecond
 
 // A refusal for lack of room counts for this long. The leader asks again well before.
 const noRoomLasts = 3 * time.Second

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -332,9 +332,9 @@ func (n *testNode) awaitRow(key, want string) {
 	})
 }
 
-// settle waits until every shard has this many voters, all up and ready, and
+// awaitBalance waits until every shard has this many voters, all up and ready, and
 // replicas and leaders are even and known to all.
-func (c *testCluster) settle(voters int) {
+func (c *testCluster) awaitBalance(voters int) {
 	c.Helper()
 	c.eventually(func() error {
 		up := c.up()

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
 	// A stopping node waits this long for the others' reports, and then this long
 	// for them to take over its shards.
-	leavePatience  = 800 * time.Millisecond
-	resignPatience = 800 * time.Millisecond
-	handOverStep   = 25 * time.Millisecond
+	leaveTimeout  = 800 * time.Millisecond
+	resignTimeout = 800 * time.Millisecond
+	handOverStep  = 25 * time.Millisecond
 	// It then relays calls for a moment, which tells its callers of the new leaders.
 	linger = 100 * time.Millisecond
 )
@@ -24,7 +24,7 @@ const (
 func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 	e.stopping.Store(true)
 	e.peers.Announce()
-	poll, cancel := context.WithTimeout(ctx, leavePatience)
+	poll, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	lost := e.peers.Poll(poll).StoppedBy(e.self.URL)
 	e.handOverAll(ctx, lost)
@@ -37,14 +37,14 @@ func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 // They go one at a time, so that each choice of a successor sees the earlier ones and
 // they do not all go to the same node. When half of the time is up, the rest go at once.
 func (e *Engine) handOverAll(ctx context.Context, lost []ids.Shard) {
-	ctx, cancel := context.WithTimeout(ctx, resignPatience)
+	ctx, cancel := context.WithTimeout(ctx, resignTimeout)
 	defer cancel()
 	began := time.Now()
 	if !e.resign(1, lost) {
 		return
 	}
 	for limit := 1; clock.Sleep(ctx, handOverStep) && e.resign(limit, lost); {
-		if time.Since(began) > resignPatience/2 {
+		if time.Since(began) > resignTimeout/2 {
 			limit = ids.MaxShards
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // crashAfterWrite leaves every node's disk as a power cut may: an acknowledged write
@@ -17,7 +17,7 @@ func crashAfterWrite(t *testing.T, replicas int) *testCluster {
 	c := newCluster(t, replicas, 1, replicas)
 	c.start(c.nodes...)
 	c.write(0, "k", "old")
-	c.settle(replicas)
+	c.awaitBalance(replicas)
 	sizes := map[string]int64{}
 	for _, n := range c.nodes {
 		n.awaitRow("k", "old")
@@ -87,7 +87,7 @@ func TestOneDeletedWriteAheadLogOfThreeLosesNothing(t *testing.T) {
 	c.nodes[0].deleteWAL()
 	c.start(c.nodes...)
 	c.want(0, "k", "acknowledged")
-	c.settle(3)
+	c.awaitBalance(3)
 	// Once it has caught up, it counts as a copy again.
 	c.stop(c.nodes...)
 	c.nodes[1].wipe()
@@ -146,7 +146,7 @@ func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
 	c.write(0, "k", "old")
-	c.settle(3)
+	c.awaitBalance(3)
 	survivor := c.nodes[0]
 	survivor.awaitRow("k", "old")
 	release := survivor.hangLog()
@@ -169,7 +169,7 @@ func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	c.want(0, "k", "acknowledged")
 	c.restart(survivor)
 	c.start(c.others(survivor)...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader := c.write(0, "later", "v")
 	applied := leader.engine.Load().running(0).rows.Applied()
 	for _, n := range c.nodes {

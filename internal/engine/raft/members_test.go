@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -23,10 +23,10 @@ func TestJoinReplaceAndAddShards(t *testing.T) {
 		c.write(id, "k", "v")
 	}
 	c.addNode().start()
-	c.settle(3)
+	c.awaitBalance(3)
 
 	c.nodes[0].stop()
-	c.settle(3)
+	c.awaitBalance(3)
 
 	// The replicas that joined restart, and new shards do without the lost founder.
 	rest := c.up()
@@ -34,7 +34,7 @@ func TestJoinReplaceAndAddShards(t *testing.T) {
 	c.config.Shards = 3
 	c.start(rest...)
 	c.write(2, "k", "v")
-	c.settle(3)
+	c.awaitBalance(3)
 	for id := range ids.Shard(3) {
 		c.want(id, "k", "v")
 	}
@@ -47,7 +47,7 @@ func TestOneReplicaMovesToANewNode(t *testing.T) {
 	c.write(0, "k", "v")
 	c.write(1, "k", "v")
 	c.addNode().start()
-	c.settle(1)
+	c.awaitBalance(1)
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
 	c.want(0, "k", "v")
@@ -108,29 +108,29 @@ func TestTheLogIsBounded(t *testing.T) {
 func TestTheLastFounderIsRemoved(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2, 1)
-	founder, heir := c.nodes[0], c.addNode()
+	founder, transferTarget := c.nodes[0], c.addNode()
 	c.start(founder)
 	c.write(0, "k", "v")
 	c.write(1, "k", "v")
-	if _, err := founder.engine.Load().SetDuty(t.Context(), founder.url, cluster.Draining); err == nil {
+	if _, err := founder.engine.Load().SetNodeState(t.Context(), founder.url, cluster.Draining); err == nil {
 		t.Error("the only node may drain")
 	}
-	heir.start()
+	transferTarget.start()
 	c.eventually(func() error {
-		shards, err := heir.engine.Load().SetDuty(t.Context(), founder.url, cluster.Removed)
-		if leader := heir.engine.Load().Leader(0); leader != heir.url || len(shards) > 0 {
+		shards, err := transferTarget.engine.Load().SetNodeState(t.Context(), founder.url, cluster.Removed)
+		if leader := transferTarget.engine.Load().Leader(0); leader != transferTarget.url || len(shards) > 0 {
 			return fmt.Errorf("%q leads, and the founder has %v: %v", leader, shards, err)
 		}
 		return err
 	})
 
 	// The order outlasts a restart, and reaches a node that never met the founder.
-	c.stop(founder, heir)
-	heir.start()
-	c.config.Join = []string{heir.url}
+	c.stop(founder, transferTarget)
+	transferTarget.start()
+	c.config.Join = []string{transferTarget.url}
 	late := c.addNode()
 	late.start()
-	c.settle(1)
+	c.awaitBalance(1)
 	if nodes := late.engine.Load().Nodes(); len(nodes) != 2 || slices.Contains(nodes, founder.url) {
 		t.Errorf("the nodes are %v", nodes)
 	}
@@ -144,7 +144,7 @@ func TestANewNodeHearsOfADeadOne(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	founder, dead, late := c.nodes[0], c.addNode(), c.addNode()
 	c.start(founder, dead)
-	c.settle(1)
+	c.awaitBalance(1)
 	dead.stop()
 	c.eventually(func() error {
 		if founder.engine.Load().View().Nodes[dead.url].Silent == 0 {
@@ -154,7 +154,7 @@ func TestANewNodeHearsOfADeadOne(t *testing.T) {
 	})
 	late.start()
 	c.eventually(func() error {
-		_, err := late.engine.Load().SetDuty(t.Context(), dead.url, cluster.Removed)
+		_, err := late.engine.Load().SetNodeState(t.Context(), dead.url, cluster.Removed)
 		return err
 	})
 	c.awaitForgotten(dead)
@@ -166,7 +166,7 @@ func TestNodesDoNotRemindEachOtherOfADeadOneForEver(t *testing.T) {
 	c.config.ReplaceAfter = 3 * time.Second
 	dead := c.addNode()
 	c.start(c.nodes...)
-	c.settle(1)
+	c.awaitBalance(1)
 	dead.stop()
 	time.Sleep(c.config.ReplaceAfter / 2)
 	c.addNode().start()
@@ -189,13 +189,13 @@ func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader := c.write(0, "k", "v")
-	heir := c.others(leader)[0]
-	c.isolate(raftPath, heir) // by gossip it stays alive
-	time.Sleep(2 * heirHeard)
-	st := steward{replica: leader.engine.Load().running(0)}
-	if st.handOver(&shard{}, heir.url, resignRetry, "a test") {
+	transferTarget := c.others(leader)[0]
+	c.isolate(raftPath, transferTarget) // by gossip it stays alive
+	time.Sleep(2 * targetHeard)
+	st := leaderController{replica: leader.engine.Load().running(0)}
+	if st.handOver(&shard{}, transferTarget.url, resignRetry, "a test") {
 		t.Error("the lead was offered to it")
 	}
 }
@@ -204,7 +204,7 @@ func TestTheLeaderDiesAsARemovalCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leaving := c.others(c.write(0, "k", "v"))[0]
 	c.addNode().start()
 	// Only gossip gets out, unless the next heartbeat beats the cut.
@@ -226,7 +226,7 @@ func TestTheLeaderDiesAsARemovalCommits(t *testing.T) {
 		}()
 	}
 	c.eventually(func() error {
-		shards, err := leaving.engine.Load().SetDuty(t.Context(), leaving.url, cluster.Draining)
+		shards, err := leaving.engine.Load().SetNodeState(t.Context(), leaving.url, cluster.Draining)
 		if len(shards) > 0 || len(cut) == 0 {
 			return fmt.Errorf("the node still has %v (%v)", shards, err)
 		}

@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -25,10 +25,10 @@ type network struct {
 	peers atomic.Pointer[map[string]*peer]
 }
 
-// A peer is the way to one node, for all shards. Pulses have a connection of their
+// A peer is the way to one node, for all shards. Heartbeats have a connection of their
 // own, so that they never wait behind entries.
 type peer struct {
-	messages, pulses *wire.Link
+	messages, heartbeats *wire.Link
 }
 
 func newNetwork(dialer wire.Dialer) *network {
@@ -46,7 +46,7 @@ func (n *network) peer(url string) *peer {
 	defer n.mu.Unlock()
 	peers := maps.Clone(*n.peers.Load())
 	if peers[url] == nil {
-		peers[url] = &peer{wire.NewLink(n.ctx, n.dialer, url+messagesPath), wire.NewLink(n.ctx, n.dialer, url+pulsesPath)}
+		peers[url] = &peer{wire.NewLink(n.ctx, n.dialer, url+messagesPath), wire.NewLink(n.ctx, n.dialer, url+heartbeatsPath)}
 		n.peers.Store(&peers)
 	}
 	return peers[url]
@@ -64,7 +64,7 @@ func (n *network) keep(urls map[string]bool) {
 	for url, p := range peers {
 		if !urls[url] {
 			p.messages.Close()
-			p.pulses.Close()
+			p.heartbeats.Close()
 			delete(peers, url)
 		}
 	}
@@ -111,14 +111,14 @@ func (e *Engine) serveMessages(w http.ResponseWriter, req *http.Request) {
 	})
 }
 
-// servePulses saves the wait for a timeout when a leader's process has died. It
+// serveHeartbeats saves the wait for a timeout when a leader's process has died. It
 // calls back first, because a proxy or a firewall can end connections too.
-func (e *Engine) servePulses(w http.ResponseWriter, req *http.Request) {
+func (e *Engine) serveHeartbeats(w http.ResponseWriter, req *http.Request) {
 	from := gossip.CallerOf(req).URL
 	frames := e.serveFrames(w, req, func(frame *codec.Reader) {
-		p := readPulse(frame)
+		p := readHeartbeat(frame)
 		if r := e.running(p.shard); r != nil && frame.Err() == nil {
-			r.receivePulse(p)
+			r.receiveHeartbeat(p)
 		}
 	})
 	if frames == 0 {
@@ -130,7 +130,7 @@ func (e *Engine) servePulses(w http.ResponseWriter, req *http.Request) {
 			orphans[r] = leader
 		}
 	}
-	if len(orphans) > 0 && e.network.dialer.Refuses(e.network.ctx, from+pulsesPath) {
+	if len(orphans) > 0 && e.network.dialer.Refuses(e.network.ctx, from+heartbeatsPath) {
 		for r, leader := range orphans {
 			r.leaderHungUp(leader)
 		}

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/health"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // watchReplicas keeps track of the replicas that have stopped although their node
 // runs, so that their leaders replace them and the operator hears why. It is called
-// by Run and not by the keepers, since a keeper may be stuck on its disk.
+// by Run and not by the supervisors, since a supervisor may be stuck on its disk.
 func (e *Engine) watchReplicas(elapsed time.Duration) {
-	for _, k := range *e.keepers.Load() {
+	for _, k := range *e.supervisors.Load() {
 		k.countStoppedTime(elapsed)
 		k.reportFailure()
 	}
@@ -22,7 +22,7 @@ func (e *Engine) watchReplicas(elapsed time.Duration) {
 
 // countStoppedTime counts only while the shard has a leader. Without one, a healthy
 // replica has to wait too.
-func (k *keeper) countStoppedTime(elapsed time.Duration) {
+func (k *supervisor) countStoppedTime(elapsed time.Duration) {
 	now := k.phase.Load()
 	hung := now.replica != nil && now.replica.watchForHang(elapsed)
 	switch {
@@ -45,7 +45,7 @@ func (e *Engine) failing() bool {
 }
 
 // whyStopped says why a replica does not run, or returns "" if it has only just stopped.
-func (k *keeper) whyStopped(now *phase) string {
+func (k *supervisor) whyStopped(now *phase) string {
 	failure := k.failure.Load()
 	switch {
 	case now.state == cluster.Running:
@@ -58,7 +58,7 @@ func (k *keeper) whyStopped(now *phase) string {
 	return now.why
 }
 
-func (k *keeper) reportFailure() {
+func (k *supervisor) reportFailure() {
 	key := fmt.Sprint("replica of shard ", k.shard)
 	now := k.phase.Load()
 	failure := k.failure.Load()

@@ -39,7 +39,7 @@ func withASpare(t *testing.T) *testCluster {
 	c := newCluster(t, 4, 1, 3)
 	c.config.ReplaceAfter = 3 * time.Second
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	c.write(0, "k", "v")
 	return c
 }
@@ -84,7 +84,7 @@ func TestAReplicaWhoseDiskHangsIsRebuiltElsewhere(t *testing.T) {
 	c.config.ReplaceAfter = 3 * time.Second
 	c.tuning.hangAfter = 2 * time.Second
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	hung := c.others(c.write(0, "k", "old"), c.nodes[3])[0]
 	release := hung.blockRows()
 	c.write(0, "k", "v")

@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
@@ -27,7 +27,7 @@ const (
 	// A leader tries again this long after a rebuild has failed or been refused.
 	rebuildRetry = 500 * time.Millisecond
 	// The receiver is silent while it syncs the rows.
-	rebuildPatience = 20 * time.Second
+	rebuildTimeout = 20 * time.Second
 	// A sender that knows of no leader goes on for this long, as it may be elected again.
 	comeback = 5 * time.Second
 )
@@ -47,7 +47,7 @@ func (r *replica) beginRebuild(url string, m *pb.Message) {
 	r.rebuilding[to] = true
 	go func() {
 		outcome := raft.SnapshotFinish
-		err := r.fuse.Do(func() error { return r.sendRebuild(r.ctx, url, m) })
+		err := r.breaker.Do(func() error { return r.sendRebuild(r.ctx, url, m) })
 		if err != nil {
 			if !errors.Is(err, wire.ErrRefused) { // the receiver says why, if it matters
 				r.k.log.Warn("could not send a rebuild", "node", url, "error", err)
@@ -64,7 +64,7 @@ func (r *replica) beginRebuild(url string, m *pb.Message) {
 
 func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) error {
 	offer := fmt.Sprintf("%s%s%d?replica=%d&term=%d&bytes=%d", url, rebuildPath, r.k.shard, m.GetTo(), m.GetTerm(), r.rows.Size())
-	out, err := r.k.e.network.dialer.Dial(ctx, offer, rebuildPatience)
+	out, err := r.k.e.network.dialer.Dial(ctx, offer, rebuildTimeout)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 	led := began
 	limit := r.k.e.rebuilds
 	return r.rows.Export(func(page []byte) error {
-		r.k.e.strain.giveWay(began)
+		r.k.e.throttle.giveWay(began)
 		for owed := len(page); ; owed -= limit.Burst() {
 			if id, _ := r.follows(); r.leadsIn() != 0 {
 				led = time.Now()
@@ -152,7 +152,7 @@ func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 	}
 	defer in.Close()
 	defer context.AfterFunc(r.ctx, in.Close)()
-	err = r.fuse.Do(func() error { return r.install(in) })
+	err = r.breaker.Do(func() error { return r.install(in) })
 	if err != nil {
 		r.k.log.Warn("rebuild failed", "error", err)
 	}
@@ -168,7 +168,7 @@ func (r *replica) install(in *wire.Receiver) error {
 		if r.k.e.room.Load() != ample {
 			return nil, ErrFull
 		}
-		r.k.e.strain.giveWay(began)
+		r.k.e.throttle.giveWay(began)
 		kind, payload, err := in.Next()
 		if err == nil && kind != wire.Rows {
 			last = codec.NewReader(payload)

@@ -15,8 +15,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -71,7 +71,7 @@ func TestARebuildEndsWhenAnotherLeads(t *testing.T) {
 		if c.write(0, "last", "v") != old {
 			return nil
 		}
-		_, err := old.engine.Load().running(0).vouch(0, old.hosted(0).Term)
+		_, err := old.engine.Load().running(0).confirmQuorum(0, old.hosted(0).Term)
 		return errors.Join(errors.New("the old leader still leads"), err)
 	})
 	n.awaitRow("last", "v")
@@ -81,12 +81,12 @@ func TestARebuildEndsWhenAnotherLeads(t *testing.T) {
 func TestALearnerThatIsBeingRebuiltGetsNoVote(t *testing.T) {
 	t.Parallel()
 	c := newCrawlingCluster(t)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader := c.fill()
 	learner := c.addNode()
 	learner.start()
 	c.eventually(func() error {
-		_, err := leader.engine.Load().SetDuty(t.Context(), c.others(leader)[0].url, cluster.Draining)
+		_, err := leader.engine.Load().SetNodeState(t.Context(), c.others(leader)[0].url, cluster.Draining)
 		return err
 	})
 	learner.awaitRebuild()
@@ -121,11 +121,11 @@ func TestALearnerThatIsBeingRebuiltGetsNoVote(t *testing.T) {
 func TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	c := newCrawlingCluster(t)
-	c.settle(3)
+	c.awaitBalance(3)
 	leader, learner := c.fill(), c.addNode()
 	learner.start()
 	c.eventually(func() error {
-		_, err := leader.engine.Load().SetDuty(t.Context(), c.others(leader)[0].url, cluster.Draining)
+		_, err := leader.engine.Load().SetNodeState(t.Context(), c.others(leader)[0].url, cluster.Draining)
 		return err
 	})
 	learner.awaitRebuild()
@@ -154,11 +154,11 @@ func TestOnlyTheLeaderThatAddedAReplicaWelcomesIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	adder, joiner := c.write(0, "k", "v"), c.addNode()
 	joiner.start()
 	c.eventually(func() error {
-		shards, err := adder.engine.Load().SetDuty(t.Context(), c.others(adder)[0].url, cluster.Draining)
+		shards, err := adder.engine.Load().SetNodeState(t.Context(), c.others(adder)[0].url, cluster.Draining)
 		if len(shards) > 0 || !joiner.hosted(0).Ready {
 			return errors.Join(errors.New("the replica has not moved"), err)
 		}
@@ -167,7 +167,7 @@ func TestOnlyTheLeaderThatAddedAReplicaWelcomesIt(t *testing.T) {
 	adder.stop()
 	id := joiner.hosted(0).ID
 	c.eventually(func() error {
-		v, err := c.write(0, "k", "v").engine.Load().running(0).vouch(id, 0)
+		v, err := c.write(0, "k", "v").engine.Load().running(0).confirmQuorum(id, 0)
 		if v.Welcome {
 			t.Fatalf("the leader of term %d welcomes replica %d, which another has added", v.Term, id)
 		}
@@ -194,7 +194,7 @@ func TestANodeTakesOnlySomeRebuildsAtATime(t *testing.T) {
 	c.shortLog()
 	c.tuning.rebuildRate = crawl
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	n := c.nodes[0]
 	n.stop()
 	for i := range 30 {
@@ -219,7 +219,7 @@ func TestANodeTakesOnlySomeRebuildsAtATime(t *testing.T) {
 		}
 	}
 	pace(rate.Inf, c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 }
 
 func TestARebuildWaitsForRoom(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // A replica is ready to lead or to be promoted once it has been within
@@ -24,7 +24,7 @@ const (
 type replica struct {
 	*disk
 	consensus
-	k        *keeper
+	k        *supervisor
 	id       uint64
 	detector *detector
 	ctx      context.Context // ends with its run
@@ -52,7 +52,7 @@ type replica struct {
 	hang      hang
 }
 
-func (k *keeper) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
+func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
 	if err := d.log.Admit(pass); err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func wake(c chan struct{}) {
 
 func (r *replica) describe(status *cluster.Replica) {
 	if s := r.leading.Load(); s != nil && s.term >= status.Term {
-		status.Leads, status.Term, status.Settled = true, s.term, time.Since(s.began) > warmUp
+		status.Leads, status.Term, status.WarmedUp = true, s.term, time.Since(s.began) > warmUp
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung()
@@ -101,8 +101,8 @@ func (r *replica) run(lead engine.Lead, since time.Time) error {
 	// These may be halted with the rows, and are then left behind.
 	onRows := func(work func() error) {
 		workers.Go(func() {
-			if err := r.fuse.Do(work); err != nil {
-				r.fuse.Blow(err)
+			if err := r.breaker.Do(work); err != nil {
+				r.breaker.Trip(err)
 			}
 		})
 	}
@@ -116,22 +116,22 @@ func (r *replica) run(lead engine.Lead, since time.Time) error {
 	r.cancel()
 	r.k.enter(phase{state: cluster.Opening})
 	workers.Wait()
-	return cmp.Or(err, r.fuse.Err())
+	return cmp.Or(err, r.breaker.Err())
 }
 
 func (r *replica) tend(ctx context.Context, since time.Time) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var heard time.Time
-	behind, steward := time.Now(), steward{replica: r}
+	behind, leaderController := time.Now(), leaderController{replica: r}
 	for {
 		select {
 		case <-ticker.C:
 		case <-r.nudged:
 		case <-ctx.Done():
 			return nil
-		case <-r.fuse.Blown():
-			return r.fuse.Err()
+		case <-r.breaker.Tripped():
+			return r.breaker.Err()
 		}
 		if r.k.removed() || len(r.k.force) > 0 || r.k.e.room.Load() == exhausted {
 			return errRestart
@@ -152,7 +152,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		// The log that set the floor may have been lost since. The replica then goes
 		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {
-			if pass, err := view.Muster(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
+			if pass, err := view.PollVoters(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
 				return errRestart // through the gate
 			}
 		}
@@ -168,7 +168,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		}
 		r.retention.catchingUp.Store(view.CatchingUp(r.k.shard))
 		wake(r.retention.due)
-		steward.work(view)
+		leaderController.work(view)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // withMarks starts a shard on three nodes whose restarts are of the process only.
@@ -14,7 +14,7 @@ func withMarks(t *testing.T) *testCluster {
 	c := newCluster(t, 3, 1, 3)
 	c.keepMarks = true
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	return c
 }
 
@@ -42,7 +42,7 @@ func TestARestartedFollowerKeepsItsLeader(t *testing.T) {
 	follower.stop()
 	c.write(0, "k", "new")
 	// The gate would have it ask the leader to step down.
-	c.isolate(vouchPath, follower)
+	c.isolate(confirmQuorumPath, follower)
 	follower.start()
 	follower.awaitRow("k", "new")
 	if floor := follower.engine.Load().running(0).log.Floor(); floor.Index > uint64(len(c.nodes)) {
@@ -60,7 +60,7 @@ func wantTheGate(t *testing.T, prepare func(b *testNode) (goBack func())) {
 	b.stop()
 	goBack := prepare(b)
 	b.start()
-	cl.settle(3)
+	cl.awaitBalance(3)
 	cl.isolate(raftPath, c)
 	cl.write(0, "k", "acknowledged")
 	cl.stop(a, b)

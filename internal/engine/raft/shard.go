@@ -9,13 +9,13 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/delay"
+	"github.com/tidemark/tidemark/internal/base/delay"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
-const commitPatience = 3 * time.Second
+const commitTimeout = 3 * time.Second
 
 var (
 	errNotLeading = errors.New("this node does not lead the shard")
@@ -81,7 +81,7 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	return func() error {
 		_, err := wait(nil)
 		s.commits.Done(guard.Seq, time.Now())
-		s.r.k.e.strain.note(time.Since(began))
+		s.r.k.e.throttle.note(time.Since(began))
 		return err
 	}
 }
@@ -109,7 +109,7 @@ func (s *shard) propose(entry *pb.Entry) (wait func(abandon <-chan struct{}) (ro
 	if err != nil {
 		return func(<-chan struct{}) (rows.Result, error) { return rows.Result{}, err }
 	}
-	deadline := time.Now().Add(commitPatience)
+	deadline := time.Now().Add(commitTimeout)
 	return func(abandon <-chan struct{}) (rows.Result, error) {
 		timeout := time.NewTimer(max(time.Until(deadline), time.Millisecond))
 		defer timeout.Stop()

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/delay"
+	"github.com/tidemark/tidemark/internal/base/delay"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // measureSpeed keeps the node's cluster.Speed up to date until ctx ends.

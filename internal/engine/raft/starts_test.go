@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/cluster"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/enginetest"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -51,7 +51,7 @@ func testStarts(t *testing.T, keepMarks bool) {
 			c.keepMarks = keepMarks
 			c.start(c.nodes...)
 			begin := func() (engine.Shard, engine.Guard) {
-				c.settle(replicas)
+				c.awaitBalance(replicas)
 				return c.begin()
 			}
 			var rollBacks []func()
@@ -121,7 +121,7 @@ func TestTwoLostDisksBeginAnEra(t *testing.T) {
 	cl.start(cl.nodes...)
 	cl.want(0, "k", "old")
 	cl.wantEra(true)
-	cl.settle(3)
+	cl.awaitBalance(3)
 	before, _ := cl.begin()
 	cl.restart(cl.nodes...)
 	if after, _ := cl.begin(); after.Era() != before.Era() {
@@ -182,7 +182,7 @@ func TestAnInterruptedFoundingBeginsNoEra(t *testing.T) {
 	t.Parallel()
 	c := foundAlone(t)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	c.wantEra(false)
 }
 
@@ -198,7 +198,7 @@ func TestLeave(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	both := []ids.Shard{0, 1}
 	if lost := c.nodes[0].engine.Load().Leave(t.Context()); len(lost) > 0 {
 		t.Errorf("the first node to stop takes %v with it", lost)
@@ -215,7 +215,7 @@ func TestLeave(t *testing.T) {
 	// All at once: those that report nothing go, and the rest can still commit.
 	c.nodes[2].stop()
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	var leaves sync.WaitGroup
 	for _, n := range c.nodes {
 		leaves.Go(func() {
@@ -233,9 +233,9 @@ func TestAStoppingNodeHandsOverFirst(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3, 3)
 	c.start(c.nodes...)
-	c.settle(3)
+	c.awaitBalance(3)
 	leaving := c.nodes[0].engine.Load()
-	// On a starved machine, one call may run out of patience.
+	// On a starved machine, one call may run out of timeout.
 	c.eventually(func() error {
 		leaving.Leave(t.Context())
 		for id := range ids.Shard(3) {

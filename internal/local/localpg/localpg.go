@@ -56,7 +56,7 @@ func Exec(ctx context.Context, s config.LocalPostgres) error {
 		return err
 	}
 	runtime.LockOSThread() // the signal on our parent's death is asked for by thread
-	home, err := settleIn(s.Dir)
+	home, err := becomeOwner(s.Dir)
 	if err != nil {
 		return err
 	}
@@ -90,11 +90,11 @@ func findPrograms() (string, error) {
 	return "", errors.New("PostgreSQL is not installed; run `make system-packages`, or put its initdb on the path")
 }
 
-// settleIn makes the directory, and returns a path to it that the server can
+// becomeOwner makes the directory, and returns a path to it that the server can
 // use. PostgreSQL does not run as root, so root hands the directory to nobody
 // and becomes that user. The directories above it stay closed to that user,
 // who reaches this one through an open descriptor.
-func settleIn(dir string) (string, error) {
+func becomeOwner(dir string) (string, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil || os.Geteuid() != 0 {
 		return dir, err
 	}

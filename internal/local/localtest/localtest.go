@@ -24,6 +24,37 @@ import (
 // this dependency, so run such tests with -count=1.
 func Binary(t testing.TB) string {
 	t.Helper()
+	return mustBuild(t, buildProduct)
+}
+
+// LabBinary is like Binary, for tidemark-lab.
+func LabBinary(t testing.TB) string {
+	t.Helper()
+	return mustBuild(t, buildLab)
+}
+
+// BinaryFor returns the program that can run with these arguments. That is the
+// product, unless they name a configuration file that has [testing] settings.
+func BinaryFor(t testing.TB, args []string) string {
+	t.Helper()
+	flag := slices.Index(args, "--config")
+	if flag < 0 || flag == len(args)-1 {
+		return Binary(t)
+	}
+	text, _ := os.ReadFile(args[flag+1]) // the program reports a file that it cannot read
+	if bytes.Contains(text, []byte("[testing]")) {
+		return LabBinary(t)
+	}
+	return Binary(t)
+}
+
+var (
+	buildProduct = sync.OnceValues(func() (string, error) { return build("./cmd/tidemark") })
+	buildLab     = sync.OnceValues(func() (string, error) { return build("./lab/tidemark-lab") })
+)
+
+func mustBuild(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +63,7 @@ func Binary(t testing.TB) string {
 }
 
 // build uses one path for all test packages, so that only the first links.
-var build = sync.OnceValues(func() (string, error) {
+func build(pkg string) (string, error) {
 	gomod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -60,20 +91,27 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, "tidemark")
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-overlay="+overlay, "-o", path, "./cmd/tidemark")
+	path := filepath.Join(dir, filepath.Base(pkg))
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-overlay="+overlay, "-o", path, pkg)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build tidemark: %w\n%s", err, out)
+		return "", fmt.Errorf("build %s: %w\n%s", pkg, err, out)
 	}
 	return path, nil
-})
+}
 
 // Start starts a cluster that ends with the test, filling in Binary and Dir.
+// A node runs the product, or tidemark-lab if it has [testing] settings.
 // The test fails if a process crashes or reports a data race.
 func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
 	o.Binary = Binary(t)
+	o.NodeBinary = func(c config.Node) string {
+		if c.Testing != (config.Testing{}) {
+			return LabBinary(t)
+		}
+		return Binary(t)
+	}
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidemark/tidemark/internal/clock"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // A checkpoint syncs the files that a segment speaks of, and retires it (rule 5).
@@ -29,7 +29,7 @@ const (
 
 // runCheckpoints returns once the context has ended and the log is empty.
 func (f *files) runCheckpoints(ctx context.Context) {
-	rest := func(d time.Duration) { f.rest(ctx, d) }
+	pause := func(d time.Duration) { f.pause(ctx, d) }
 	for stopping := false; !stopping; {
 		var err error
 		stopping = ctx.Err() != nil
@@ -38,10 +38,10 @@ func (f *files) runCheckpoints(ctx context.Context) {
 			err = f.checkpointAll()
 		case len(ended) > patientSegments || len(ended) > 0 && time.Since(ended[0].ended) >= grace:
 			// A little faster than it was written, so that checkpoints keep up.
-			err = f.checkpoint(ended[0], ended[0].ended.Sub(ended[0].begun)*3/4, rest)
+			err = f.checkpoint(ended[0], ended[0].ended.Sub(ended[0].begun)*3/4, pause)
 		default:
 			if len(f.log.list()) == 0 {
-				f.log.shred(f.log.spare(), rest)
+				f.log.shred(f.log.spare(), pause)
 			}
 			clock.Sleep(ctx, 100*time.Millisecond)
 		}
@@ -52,8 +52,8 @@ func (f *files) runCheckpoints(ctx context.Context) {
 	}
 }
 
-// rest leaves the disk to others for a while, unless the log needs room.
-func (f *files) rest(ctx context.Context, d time.Duration) {
+// pause leaves the disk to others for a while, unless the log needs room.
+func (f *files) pause(ctx context.Context, d time.Duration) {
 	const look = 100 * time.Millisecond
 	for ; d > 0 && ctx.Err() == nil; d -= look {
 		if f.cramped.Load() || len(f.log.ended(segmentAge)) >= maxSegments-2 {
@@ -63,11 +63,11 @@ func (f *files) rest(ctx context.Context, d time.Duration) {
 	}
 }
 
-func noRest(time.Duration) {}
+func noPause(time.Duration) {}
 
-// checkpoint spreads its work on the oldest segment over a span of time. It
+// checkpoint hash prefixes its work on the oldest segment over a span of time. It
 // goes by directory, because each sync of one writes most of its blocks.
-func (f *files) checkpoint(s *segment, span time.Duration, rest func(time.Duration)) error {
+func (f *files) checkpoint(s *segment, span time.Duration, pause func(time.Duration)) error {
 	began, total := time.Now(), 0
 	alive := f.survivors(s)
 	for _, keys := range alive {
@@ -80,7 +80,7 @@ func (f *files) checkpoint(s *segment, span time.Duration, rest func(time.Durati
 		}
 		done++
 		for some := range slices.Chunk(keys, together) {
-			rest(span*time.Duration(done)/time.Duration(total) - time.Since(began))
+			pause(span*time.Duration(done)/time.Duration(total) - time.Since(began))
 			var syncs errgroup.Group
 			for _, key := range some {
 				syncs.Go(func() error { return f.syncFile(key) })
@@ -90,9 +90,9 @@ func (f *files) checkpoint(s *segment, span time.Duration, rest func(time.Durati
 			}
 			done += len(some)
 		}
-		rest(span*time.Duration(done)/time.Duration(total) - time.Since(began))
+		pause(span*time.Duration(done)/time.Duration(total) - time.Since(began))
 	}
-	return f.log.retire(rest)
+	return f.log.retire(pause)
 }
 
 // survivors returns those of a segment's keys that have a file, by directory.
@@ -122,18 +122,18 @@ func (f *files) checkpointAll() error {
 			count += len(keys) + 1
 		}
 	}
-	each := func(s *segment) error { return f.checkpoint(s, 0, noRest) }
+	each := func(s *segment) error { return f.checkpoint(s, 0, noPause) }
 	if count >= manyFiles {
 		if err := f.disk.syncAll(); err != nil {
 			return err
 		}
-		each = func(*segment) error { return f.log.retire(noRest) }
+		each = func(*segment) error { return f.log.retire(noPause) }
 	}
 	for _, s := range ended {
 		if err := each(s); err != nil {
 			return err
 		}
 	}
-	f.log.shred(f.log.spare(), noRest)
+	f.log.shred(f.log.spare(), noPause)
 	return nil
 }

@@ -311,7 +311,7 @@ func (f *files) mayWrite(key string, when condition) error {
 	} else if err != nil {
 		return &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return cmp.Or(f.settle(filepath.Dir(path)), fs.ErrExist)
+	return cmp.Or(f.recoverDir(filepath.Dir(path)), fs.ErrExist)
 }
 
 func (f *files) hasETag(key, want string) error {
@@ -360,7 +360,7 @@ func (f *files) provideDir(dir string) error {
 			return err
 		}
 	}
-	return f.settle(dir)
+	return f.recoverDir(dir)
 }
 
 func (f *files) makeDir(dir string) error {
@@ -419,11 +419,11 @@ func (f *files) syncNames(dir string) error {
 		f.settled.Delete(dir)
 		return err
 	}
-	return f.settle(dir)
+	return f.recoverDir(dir)
 }
 
-// settle applies rules 3 and 7 to a directory.
-func (f *files) settle(dir string) error {
+// recoverDir applies rules 3 and 7 to a directory.
+func (f *files) recoverDir(dir string) error {
 	if err := f.disk.err(); err != nil {
 		return err
 	}
@@ -470,7 +470,7 @@ func (f *files) openLocked(key string) (object, error) {
 		err = fs.ErrNotExist
 	}
 	if err == nil {
-		err = f.settle(filepath.Dir(path))
+		err = f.recoverDir(filepath.Dir(path))
 	}
 	if err != nil {
 		file.Close()

@@ -20,8 +20,8 @@ import (
 	"github.com/versity/versitygw/embedgw"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/dirs"
 	"github.com/tidemark/tidemark/internal/store"
 )
 

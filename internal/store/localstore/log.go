@@ -64,7 +64,7 @@ func openLog(dir string, disk *guardedDisk) (*log, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	l.shred(l.spare(), noRest)
+	l.shred(l.spare(), noPause)
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err

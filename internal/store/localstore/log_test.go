@@ -110,7 +110,7 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 					f.log.ended(0)
 				case "checkpoint":
 					if ended := f.log.ended(time.Hour); len(ended) > 0 {
-						err = f.checkpoint(ended[0], 0, noRest)
+						err = f.checkpoint(ended[0], 0, noPause)
 					}
 				case "cut":
 					d = d.cut(random)
@@ -257,7 +257,7 @@ func TestTheLogIsBoundedAndSparesShortLivedFiles(t *testing.T) {
 func TestARetiredSegmentStaysRetired(t *testing.T) {
 	d := newModel(t)
 	f := d.start()
-	retire := func() { check(f.checkpoint(f.log.ended(0)[0], 0, noRest)) }
+	retire := func() { check(f.checkpoint(f.log.ended(0)[0], 0, noPause)) }
 	cut := func() {
 		for seed := range uint64(8) {
 			want(t, d.cut(rand.New(rand.NewPCG(seed, 0))).start(), "after a power cut", "key", "second")

@@ -21,7 +21,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 // A node's directory holds:

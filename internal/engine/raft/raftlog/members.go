@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // A roll follows the member list through a log. A change takes effect when it is
@@ -139,10 +139,10 @@ func decree(term, index uint64, c cluster.Change) *pb.Entry {
 
 // Found writes a shard's first entries into an empty log. They are the same on
 // every founder.
-func (l *Log) Found(charter cluster.Members) error {
+func (l *Log) Found(bootstrapConfig cluster.Members) error {
 	var entries []*pb.Entry
-	for id := uint64(1); id <= uint64(len(charter.Voters)); id++ {
-		entries = append(entries, decree(1, id, cluster.Change{Action: cluster.Promote, ID: id, URL: charter.Voters[id]}))
+	for id := uint64(1); id <= uint64(len(bootstrapConfig.Voters)); id++ {
+		entries = append(entries, decree(1, id, cluster.Change{Action: cluster.Promote, ID: id, URL: bootstrapConfig.Voters[id]}))
 	}
 	return l.saveOwn(State{Term: max(l.Status().Term, 1), Commit: uint64(len(entries))}, entries)
 }

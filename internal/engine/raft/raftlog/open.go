@@ -25,7 +25,7 @@ func Open(opts Options) (*Log, error) {
 		return nil, err
 	}
 	var files []wal.Segment
-	l.stream, files, err = opts.WAL.OpenStream(StreamDir(opts.Dir), wal.Hooks{Saving: l.saving, Saved: l.saved, Failed: opts.Fuse.Blow})
+	l.stream, files, err = opts.WAL.OpenStream(StreamDir(opts.Dir), wal.Hooks{Saving: l.saving, Saved: l.saved, Failed: opts.Breaker.Trip})
 	if err != nil {
 		return nil, err
 	}

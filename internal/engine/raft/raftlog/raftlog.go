@@ -12,9 +12,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
@@ -27,7 +27,7 @@ type Options struct {
 	Applied uint64      // the index that the replica's rows are at
 	Segment Size        // a new segment begins when the last has reached either limit
 	Mark    *marks.Mark // follows the log, from Admit on
-	Fuse    *fuse.Fuse
+	Breaker *breaker.Breaker
 	Log     *slog.Logger
 	// Learn is told of each committed member list, before Status shows it.
 	Learn func(cluster.Members)
@@ -242,8 +242,8 @@ func (l *Log) saveRecord(r record) error {
 	for err == nil && l.Durable() < end {
 		select {
 		case <-l.synced:
-		case <-l.opts.Fuse.Blown():
-			err = l.opts.Fuse.Err()
+		case <-l.opts.Breaker.Tripped():
+			err = l.opts.Breaker.Err()
 		}
 	}
 	return err
@@ -268,7 +268,7 @@ func (l *Log) begin() error {
 
 // Close saves the commit index, and closes the log. Raft must have stopped.
 func (l *Log) Close() error {
-	if l.begun && l.opts.Fuse.Err() == nil {
+	if l.begun && l.opts.Breaker.Err() == nil {
 		l.mu.Lock()
 		state := l.state
 		l.mu.Unlock()

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidemark/tidemark/internal/cluster"
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // refillFile has the floor of a replica that started with an empty log. Until the

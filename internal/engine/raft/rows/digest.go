@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tidemark/tidemark/internal/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 const (
@@ -48,7 +48,7 @@ func (r *Rows) startDigest(index uint64, from []byte) {
 	}
 	view, digest := db.Snapshot(), Digest{From: append([]byte(nil), from...)} // Pebble wants nil for no bound
 	go func() {
-		defer r.opts.Fuse.Catch()
+		defer r.opts.Breaker.Catch()
 		defer r.digests.busy.Unlock()
 		defer db.release()
 		defer view.Close()

@@ -12,11 +12,11 @@ import (
 // A log entry is one of these bytes and its arguments. They are stored in
 // logs, and must not change.
 const (
-	barrierEntry = 1
-	beginEntry   = 2
-	commitEntry  = 3
-	digestEntry  = 4
-	charterEntry = 5
+	barrierEntry         = 1
+	beginEntry           = 2
+	commitEntry          = 3
+	digestEntry          = 4
+	bootstrapConfigEntry = 5
 )
 
 // These are the values of an entry's result. With 0, the outcome is unknown.
@@ -73,10 +73,10 @@ func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte 
 // key on.
 func TakeDigest(from []byte) []byte { return append([]byte{digestEntry}, from...) }
 
-// Charter returns an entry that stores a shard's charter, unless it has one.
+// BootstrapConfig returns an entry that stores a shard's bootstrap configuration, unless it has one.
 // Its result is the one that is stored.
-func Charter(shard ids.Shard, charter []byte) []byte {
-	return append(be.AppendUint16([]byte{charterEntry}, uint16(shard)), charter...)
+func BootstrapConfig(shard ids.Shard, bootstrapConfig []byte) []byte {
+	return append(be.AppendUint16([]byte{bootstrapConfigEntry}, uint16(shard)), bootstrapConfig...)
 }
 
 const guardSize = 16
@@ -136,9 +136,9 @@ func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 		}
 		r.guard.Seq++
 		commit = *engine.BatchOf(args[guardSize:])
-	case charterEntry:
+	case bootstrapConfigEntry:
 		var found bool
-		key := append([]byte(charterPrefix), args[:2]...)
+		key := append([]byte(bootstrapConfigPrefix), args[:2]...)
 		if result.Data, found, err = r.Get(key); err == nil && !found {
 			result.Data = args[2:]
 			own.Add(engine.Put, key, args[2:])

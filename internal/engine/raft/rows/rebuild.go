@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
@@ -75,13 +75,13 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 	}
 	defer r.rebuilding.Unlock()
 	if r.current.Load().closing.Load() {
-		return fuse.ErrClosed
+		return breaker.ErrClosed
 	}
 	applied, err := r.fill(next)
 	if err == nil {
 		err = r.swap(applied)
 	}
-	r.opts.Fuse.Fence()
+	r.opts.Breaker.Fence()
 	if err := errors.Join(err, os.RemoveAll(r.path(partialDir))); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (r *Rows) swap(applied uint64) error {
 		err = r.open()
 	}
 	if err != nil {
-		r.opts.Fuse.Blow(err)
+		r.opts.Breaker.Trip(err)
 	}
 	return err
 }
@@ -143,7 +143,7 @@ func (r *Rows) finishInstall() error {
 }
 
 func (r *Rows) rename(from, to string) error {
-	r.opts.Fuse.Fence()
+	r.opts.Breaker.Fence()
 	if err := os.Rename(r.path(from), r.path(to)); err != nil {
 		return err
 	}

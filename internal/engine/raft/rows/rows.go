@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
@@ -31,19 +31,19 @@ var ErrUnreadable = errors.New("the rows are unreadable")
 
 // The engine's own records sort before firstKey, and the catalog's from it on.
 var (
-	stateKey      = []byte("\x00state")
-	coldStartKey  = []byte("\x00cold") // the count of cold starts, and the value of the last
-	charterPrefix = "\x00charter"
-	firstKey      = []byte(" ")
+	stateKey              = []byte("\x00state")
+	coldStartKey          = []byte("\x00cold") // the count of cold starts, and the value of the last
+	bootstrapConfigPrefix = "\x00charter"
+	firstKey              = []byte(" ")
 )
 
 // Options configure Rows.
 type Options struct {
-	Dir    string
-	Cache  *pebble.Cache // shared by a node's replicas
-	Buffer int           // how many bytes of writes are spilled at a time
-	Fuse   *fuse.Fuse
-	Log    *slog.Logger
+	Dir     string
+	Cache   *pebble.Cache // shared by a node's replicas
+	Buffer  int           // how many bytes of writes are spilled at a time
+	Breaker *breaker.Breaker
+	Log     *slog.Logger
 }
 
 // Rows are one replica's rows.
@@ -84,7 +84,7 @@ func (r *Rows) open() error {
 	if err != nil {
 		return err
 	}
-	db, err := writeback.New(disk, unevenly(r.opts.Buffer), pacer, r.opts.Fuse)
+	db, err := writeback.New(disk, unevenly(r.opts.Buffer), pacer, r.opts.Breaker)
 	if err != nil {
 		return errors.Join(err, disk.Close())
 	}
@@ -102,7 +102,7 @@ func (r *Rows) open() error {
 func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 	opts := &pebble.Options{
 		Cache:                       r.opts.Cache,
-		FS:                          fencedFS{vfs.Default, r.opts.Fuse, pacer},
+		FS:                          fencedFS{vfs.Default, r.opts.Breaker, pacer},
 		Logger:                      pebbleLog{r.opts},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -124,7 +124,7 @@ func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 func (r *Rows) unreadable(err error) error {
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
-		r.opts.Fuse.Blow(err)
+		r.opts.Breaker.Trip(err)
 	}
 	return err
 }
@@ -136,7 +136,7 @@ func (r *Rows) backgroundError(err error) {
 	case pebble.IsCorruptionError(err):
 		_ = r.unreadable(err)
 	default:
-		r.opts.Fuse.Blow(err)
+		r.opts.Breaker.Trip(err)
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *Rows) use() (*database, error) {
 	db.users.Add(1)
 	if db.closing.Load() {
 		db.release()
-		return nil, fuse.ErrClosed
+		return nil, breaker.ErrClosed
 	}
 	return db, nil
 }
@@ -235,7 +235,7 @@ func (r *Rows) scan(db *database, view scanner, from, to []byte, visit func(key,
 		return !closing && visit(key, value)
 	})
 	if err == nil && closing {
-		return fuse.ErrClosed
+		return breaker.ErrClosed
 	}
 	return r.unreadable(err)
 }
@@ -255,21 +255,21 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 			causes = append(causes, err)
 		}
 	}
-	l.opts.Fuse.Halt(errors.Join(causes...))
+	l.opts.Breaker.Halt(errors.Join(causes...))
 }
 
 // fencedFS keeps a Pebble that could not be closed away from its successor's
 // files. The engine locks the whole directory, so Pebble need not.
 type fencedFS struct {
 	vfs.FS
-	fuse  *fuse.Fuse
-	pacer *writeback.Pacer
+	breaker *breaker.Breaker
+	pacer   *writeback.Pacer
 }
 
 func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.fuse.Fence()
+	fs.breaker.Fence()
 	f, err := fs.FS.Create(name, category)
 	if err != nil {
 		return nil, err
@@ -286,11 +286,11 @@ func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (fs fencedFS) Link(from, to string) error {
-	fs.fuse.Fence()
+	fs.breaker.Fence()
 	return fs.FS.Link(from, to)
 }
 
 func (fs fencedFS) Remove(name string) error {
-	fs.fuse.Fence()
+	fs.breaker.Fence()
 	return dirs.Remove(name)
 }

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 // The log's directory holds:

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidemark/tidemark/internal/dirs"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 // A stream's directory holds:

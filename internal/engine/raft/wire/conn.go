@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/socket"
+	"github.com/tidemark/tidemark/internal/transport/socket"
 )
 
 const protocol = "tidemark-raft"
@@ -64,8 +64,8 @@ type Sender struct {
 }
 
 // Dial connects and upgrades. The connection closes when ctx ends, or when the
-// other end has not been heard for patience.
-func (d Dialer) Dial(ctx context.Context, url string, patience time.Duration) (*Sender, error) {
+// other end has not been heard for timeout.
+func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*Sender, error) {
 	request, err := http.NewRequest(http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (d Dialer) Dial(ctx context.Context, url string, patience time.Duration) (*
 	request.Header = d.Header.Clone()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
-	address, dialer := request.URL.Host, socket.Dialer(dialPatience)
+	address, dialer := request.URL.Host, socket.Dialer(dialTimeout)
 	if request.URL.Port() == "" {
 		address += ":" + request.URL.Scheme
 	}
@@ -97,7 +97,7 @@ func (d Dialer) Dial(ctx context.Context, url string, patience time.Duration) (*
 		defer conn.Close()
 		defer unwatch()
 		for ack := byte(receiving); ack != confirmed && s.err == nil; {
-			if s.err = conn.SetReadDeadline(time.Now().Add(patience)); s.err == nil {
+			if s.err = conn.SetReadDeadline(time.Now().Add(timeout)); s.err == nil {
 				ack, s.err = reader.ReadByte()
 			}
 		}
@@ -106,7 +106,7 @@ func (d Dialer) Dial(ctx context.Context, url string, patience time.Duration) (*
 }
 
 func upgrade(conn net.Conn, reader *bufio.Reader, request *http.Request) error {
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(dialPatience)), request.Write(conn)); err != nil {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(dialTimeout)), request.Write(conn)); err != nil {
 		return err
 	}
 	response, err := http.ReadResponse(reader, request)
@@ -190,7 +190,7 @@ func (in *Receiver) Read(p []byte) (int, error) {
 	now := time.Now()
 	if now.Sub(in.renewed) >= ackEvery {
 		in.renewed = now
-		if err := in.conn.SetReadDeadline(now.Add(receivePatience)); err != nil {
+		if err := in.conn.SetReadDeadline(now.Add(receiveTimeout)); err != nil {
 			return 0, err
 		}
 	}
@@ -203,7 +203,7 @@ func (in *Receiver) Read(p []byte) (int, error) {
 
 func (in *Receiver) ack(b byte) error {
 	in.acked = time.Now()
-	if err := in.conn.SetWriteDeadline(in.acked.Add(receivePatience)); err != nil {
+	if err := in.conn.SetWriteDeadline(in.acked.Add(receiveTimeout)); err != nil {
 		return err
 	}
 	_, err := in.conn.Write([]byte{b})

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	dialPatience    = 2 * time.Second
-	linkPatience    = 2 * time.Second
-	receivePatience = 5 * time.Second
-	redialAfter     = 25 * time.Millisecond
+	dialTimeout    = 2 * time.Second
+	linkTimeout    = 2 * time.Second
+	receiveTimeout = 5 * time.Second
+	redialAfter    = 25 * time.Millisecond
 
 	// A link drops what it is given while this much waits to be sent.
 	maxQueued = 64 << 20
@@ -29,7 +29,7 @@ type Dialer struct {
 
 // Refuses reports whether a URL turns down a connection. One that only stays silent does not.
 func (d Dialer) Refuses(ctx context.Context, url string) bool {
-	out, err := d.Dial(ctx, url, linkPatience)
+	out, err := d.Dial(ctx, url, linkTimeout)
 	if err != nil {
 		return !os.IsTimeout(err) && ctx.Err() == nil
 	}
@@ -111,7 +111,7 @@ func (l *Link) deliver(ctx context.Context, frame []byte) {
 		return
 	}
 	var err error
-	l.out, err = l.dialer.Dial(ctx, l.url, linkPatience)
+	l.out, err = l.dialer.Dial(ctx, l.url, linkTimeout)
 	if err != nil || !l.write(frame) {
 		l.failed = time.Now()
 	}

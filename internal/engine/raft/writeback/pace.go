@@ -9,7 +9,7 @@ import (
 
 const (
 	// A paced job works for a stint and then rests.
-	stint, rest = time.Millisecond, 2 * time.Millisecond
+	stint, interval = time.Millisecond, 2 * time.Millisecond
 
 	// Jobs hurry if a buffer has filled within hurryWithin, as in a bulk load, or
 	// if so many spills wait to be compacted.
@@ -28,7 +28,7 @@ func (p *Pacer) job() (breathe func()) {
 	began := time.Now()
 	return func() {
 		if time.Since(began) > stint && !p.hurry.Load() {
-			time.Sleep(rest)
+			time.Sleep(interval)
 			began = time.Now()
 		}
 	}

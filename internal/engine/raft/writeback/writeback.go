@@ -15,16 +15,16 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 )
 
 // A DB is a Pebble database with its buffers. What is on disk is always the
 // outcome of some prefix of its writes. No key may be empty.
 type DB struct {
-	disk  *pebble.DB
-	limit int
-	pacer *Pacer
-	fuse  *fuse.Fuse
+	disk    *pebble.DB
+	limit   int
+	pacer   *Pacer
+	breaker *breaker.Breaker
 
 	writing sync.Mutex    // held to write, and to start a spill
 	spilled chan struct{} // closed when the last spill is durable
@@ -39,9 +39,9 @@ type DB struct {
 }
 
 // New takes over the writing of a database. It spills a buffer of limit bytes,
-// and blows the fuse if that fails.
-func New(disk *pebble.DB, limit int, pacer *Pacer, f *fuse.Fuse) (*DB, error) {
-	db := &DB{disk: disk, limit: limit, pacer: pacer, fuse: f, spilled: make(chan struct{}), active: newBuffer(), frozen: newBuffer()}
+// and trips the breaker if that fails.
+func New(disk *pebble.DB, limit int, pacer *Pacer, f *breaker.Breaker) (*DB, error) {
+	db := &DB{disk: disk, limit: limit, pacer: pacer, breaker: f, spilled: make(chan struct{}), active: newBuffer(), frozen: newBuffer()}
 	close(db.spilled)
 	iter, err := disk.NewIter(nil)
 	if err != nil {
@@ -117,9 +117,9 @@ func (db *DB) lastSpill() <-chan struct{} {
 func (db *DB) wait(spilled <-chan struct{}) error {
 	select {
 	case <-spilled:
-	case <-db.fuse.Blown():
+	case <-db.breaker.Tripped():
 	}
-	return db.fuse.Err()
+	return db.breaker.Err()
 }
 
 func (db *DB) startSpill() error {
@@ -140,10 +140,10 @@ func (db *DB) startSpill() error {
 	filledIn := time.Since(db.began)
 	db.began = time.Now()
 	go func() {
-		defer db.fuse.Catch()
+		defer db.breaker.Catch()
 		db.pacer.hurry.Store(filledIn < hurryWithin || db.disk.Metrics().Levels[0].Sublevels >= hurrySublevels)
 		if err := db.spill(frozen); err != nil {
-			db.fuse.Blow(err)
+			db.breaker.Trip(err)
 		}
 		close(spilled)
 	}()

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/fuse"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 )
 
 func must(t *testing.T, err error) {
@@ -28,7 +28,7 @@ func must(t *testing.T, err error) {
 func open(t *testing.T, fs vfs.FS, limit int) *DB {
 	disk, err := pebble.Open("", &pebble.Options{FS: fs, DisableWAL: true, MemTableSize: 64 << 10})
 	must(t, err)
-	db, err := New(disk, limit, new(Pacer), fuse.New())
+	db, err := New(disk, limit, new(Pacer), breaker.New())
 	must(t, err)
 	return db
 }

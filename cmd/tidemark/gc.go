@@ -1,3 +1,0 @@
-package main
-
-var gcGroup = commandGroup("gc", "Watch and steer the collector on every shard")

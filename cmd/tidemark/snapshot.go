@@ -1,3 +1,0 @@
-package main
-
-var snapshotGroup = commandGroup("snapshot", "Show, list and delete snapshots")

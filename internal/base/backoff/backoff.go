@@ -1,0 +1,29 @@
+// Package backoff paces retries.
+package backoff
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+const (
+	first   = 10 * time.Millisecond
+	longest = 2 * time.Second
+)
+
+// A Backoff paces the retries of one request. Its zero value is ready.
+type Backoff struct{ step time.Duration }
+
+// Lengthen doubles the next wait, for when retries themselves add to the trouble.
+func (b *Backoff) Lengthen() { b.step *= 2 }
+
+// Wait sleeps for a random time, or until ctx ends. The time grows by half
+// and not twofold, so that a request notices soon when an election is over.
+func (b *Backoff) Wait(ctx context.Context) error {
+	b.step = min(max(b.step+b.step/2, first), longest)
+	clock.Sleep(ctx, b.step/2+rand.N(b.step/2))
+	return ctx.Err()
+}

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/internal/agent"
+	"github.com/tidemark/tidemark/internal/agent/supervisor"
+)
+
+// maxSocketPath is the longest path that a Unix socket can have.
+const maxSocketPath = 107
+
+var agentCommand = &cobra.Command{
+	Use:   "agent --mount DIR --state DIR",
+	Short: "Run this host's daemon, which serves snapshots as files",
+	Long: `The agent is a host's one holder. It sends the host's heartbeats, and shows each
+volume as a directory under --mount. It needs root and /dev/fuse.
+
+Volumes and the VMs on them outlive the agent's processes. SIGHUP replaces the server
+with the program that is now on disk. After SIGINT or SIGTERM, the agent stops as soon
+as no process uses the mount. docs/agent.md is the guide.`,
+	Example: `  tidemark agent --mount /mnt/tidemark --state /var/lib/tidemark-agent &
+  export TIDEMARK_AGENT=/var/lib/tidemark-agent/agent.sock
+  tidemark volume open vm1 python:latest`,
+	Args: cobra.NoArgs,
+}
+
+// agentFlags are read by both of the agent's processes, which run the same command line.
+type agentFlags struct {
+	agent.Options
+	cluster  remote
+	group    string
+	jsonLogs bool
+}
+
+func init() {
+	f := &agentFlags{Options: agent.Options{CacheBytes: 16 << 30, MemoryBytes: 1 << 30, FillRate: 128 << 20}}
+	flags := agentCommand.Flags()
+	flags.StringVar(&f.Mount, "mount", "", "the `directory` in which volumes appear")
+	flags.StringVar(&f.State, "state", "", "a `directory` on a local disk, for the socket and for writes that are in no checkpoint yet")
+	flags.StringVar(&f.Cache, "cache", "", "the `directory` of the cache of layers (default: cache, in --state)")
+	flags.Var((*byteSize)(&f.CacheBytes), "cache-size", "the most that the cache takes on disk")
+	flags.Var((*byteSize)(&f.MemoryBytes), "max-memory", "the most memory that the agent takes")
+	flags.Var((*byteSize)(&f.FillRate), "fill-rate", "how much memory of resumed VMs is fetched in the background each second, on average; 0 turns that off")
+	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
+	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
+	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
+	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
+	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
+	mayStoreInTheClear(agentCommand, &f.NoEncryption)
+	f.cluster.namesCluster(agentCommand)
+	cobra.CheckErr(agentCommand.MarkFlagRequired("mount"))
+	cobra.CheckErr(agentCommand.MarkFlagRequired("state"))
+	agentCommand.RunE = f.run
+	root.AddCommand(agentCommand)
+}
+
+func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
+	inherited, isServer := supervisor.Inherit()
+	err := f.complete()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUsage, err)
+	}
+	if isServer {
+		// A terminal sends these to both processes, and it is for the supervisor to act on them.
+		signal.Ignore(syscall.SIGINT, syscall.SIGHUP)
+		return agent.Serve(cmd.Context(), inherited, f.Options)
+	}
+	program, err := exec.LookPath(os.Args[0])
+	if err != nil {
+		program, err = os.Executable()
+	}
+	if err != nil {
+		return err
+	}
+	return supervisor.Run(supervisor.Options{Mount: f.Mount, State: f.State, Program: program, Args: os.Args[1:], Log: f.Log})
+}
+
+// complete checks the flags, and fills in the rest of the options.
+func (f *agentFlags) complete() error {
+	var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if f.jsonLogs {
+		logs = slog.NewJSONHandler(jsonEscaper{os.Stderr}, nil)
+	}
+	f.Log = slog.New(logs)
+	slog.SetDefault(f.Log) // for libraries
+	if f.MemoryBytes < agent.MinMemoryBytes {
+		return fmt.Errorf("--max-memory must be at least %s", byteCount(agent.MinMemoryBytes))
+	}
+	err := errors.Join(f.resolvePaths(), f.resolveGroup(), f.cluster.connect())
+	if err != nil {
+		return err
+	}
+	f.Client = f.cluster.Client
+	if f.Host == "" {
+		f.Host, err = f.cluster.machineName()
+	}
+	return err
+}
+
+func (f *agentFlags) resolvePaths() error {
+	f.Cache = cmp.Or(f.Cache, filepath.Join(f.State, "cache"))
+	for _, path := range []*string{&f.Mount, &f.State, &f.Cache} {
+		absolute, err := filepath.Abs(*path)
+		if err != nil {
+			return err
+		}
+		*path = realPath(absolute)
+	}
+	for _, path := range []string{f.State, f.Cache} {
+		if strings.HasPrefix(path+"/", f.Mount+"/") {
+			return fmt.Errorf("%s cannot be inside the mount", path)
+		}
+	}
+	if len(filepath.Join(f.State, agentclient.SocketName)) > maxSocketPath {
+		return fmt.Errorf("%s is too long a path to have a socket in it", f.State)
+	}
+	return nil
+}
+
+// realPath resolves symbolic links, because the table of mounts has none. Unlike
+// filepath.EvalSymlinks it asks for no attributes, which on a mount that has no
+// server would block, and it takes a path whose end does not exist yet.
+func realPath(path string) string {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return filepath.Join(realPath(filepath.Dir(path)), filepath.Base(path))
+	}
+	if err != nil {
+		return path
+	}
+	defer unix.Close(fd)
+	resolved, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
+	if err != nil {
+		return path
+	}
+	return resolved
+}
+
+func (f *agentFlags) resolveGroup() error {
+	id := cmp.Or(f.group, strconv.Itoa(os.Getegid()))
+	group, err := user.LookupGroup(id)
+	if err == nil {
+		id = group.Gid
+	}
+	number, err := strconv.ParseUint(id, 10, 32)
+	if err != nil {
+		return fmt.Errorf("there is no group %q", f.group)
+	}
+	f.Group = uint32(number)
+	return nil
+}
+
+// A byteSize is a flag's value, such as 512MiB.
+type byteSize int64
+
+func (s *byteSize) String() string { return byteCount(int64(*s)) }
+func (s *byteSize) Type() string   { return "size" }
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || int64(size) < 0 {
+		return fmt.Errorf("%q is not a size like 512MiB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}

@@ -1,0 +1,271 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/nbd"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+type attachment struct {
+	*remote
+	socket, listen string
+	cacheDir       string
+	cacheMiB       uint32
+	giveUpAfter    time.Duration
+
+	// served is saved once the address is this run's, and listening says that it has been.
+	served    served
+	listening bool
+
+	// users counts the clients that are connected. It stands still once attach is stopping.
+	users atomic.Int64
+	// awaited is set while the VM of an earlier run has yet to read again.
+	awaited atomic.Bool
+}
+
+func init() {
+	var a attachment
+	cmd := &cobra.Command{
+		Use:   "attach SNAPSHOT|LAYER|HOLD [NAME...]",
+		Short: "Serve a snapshot's files over NBD, fetching blocks as they are read",
+		Long: `Attach pins a snapshot, and serves its files, or the named ones, as read-only
+NBD exports. Once they are ready it prints the URI of each. For a disk that a VM
+writes to, put an overlay on top.
+
+The hold lasts until Ctrl-C (SIGINT), even if the snapshot is deleted. SIGTERM
+ends it too, unless a client is connected. While the store is away or gives wrong
+answers, reads wait. If the holder is fenced, attach ends with exit code 4 once
+it learns that the hold is gone. --timeout bounds only the start.
+
+If attach ends in any other way, its VM may live on, so the hold stays. The same
+command, with the same --socket or --listen, serves the same bytes again from
+that hold. tidemark leftovers lists such holds, and tidemark release ends them.
+If the catalog has lost that hold and the name has moved, the command is refused.
+
+Given the ID of a HOLD, attach reads from that hold and never releases it.
+
+NBD has no authentication. By default the socket is in a new directory that
+only you can enter.`,
+		Example: `  tidemark attach $SNAPSHOT disk --socket /run/vm1/nbd &
+  qemu-img create -f qcow2 -F raw -b 'nbd+unix:///disk?socket=/run/vm1/nbd' overlay.qcow2`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	a.remote = newRemote(cmd, briefly, func(ctx context.Context, _ *remote, args []string) error {
+		// The heap is mostly the cache, which Go's default would let double.
+		debug.SetGCPercent(25)
+		return a.run(ctx, cmd.Context(), args[0], args[1:])
+	})
+	a.holdsWhileRunning(cmd)
+	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
+	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
+	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", 256, "how much of what was read to keep in memory")
+	cmd.Flags().StringVar(&a.cacheDir, "cache", "", "keep what was read in the cache in this `DIR` too, which the agent and others may share")
+	cmd.Flags().DurationVar(&a.giveUpAfter, "give-up-after", 0, "fail a read whose bytes have been missing or wrong for this long; 0 is never")
+	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
+	root.AddCommand(cmd)
+}
+
+// run starts under one context, and serves under another.
+func (a *attachment) run(starting, serving context.Context, target string, names []string) error {
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
+	layers, err := cache.Open(a.cacheDir, cache.Options{MemoryBytes: max(1, int64(a.cacheMiB)<<20), GiveUpAfter: a.giveUpAfter})
+	if err != nil {
+		return err
+	}
+	defer layers.Close()
+	hold, err := a.hold(starting, target)
+	if err != nil {
+		return err
+	}
+	a.served, err = a.checkServed(starting, target, hold.ID(), hold.Head())
+	if err != nil && a.awaited.Load() {
+		return err // the hold is an earlier run's
+	}
+	if err != nil {
+		return errors.Join(err, hold.Release(starting))
+	}
+	source := &lastingHold{serving: serving}
+	source.current.Store(hold)
+	chain, err := layers.OpenChain(starting, source)
+	if err == nil {
+		err = a.serve(serving, chain, names)
+	}
+	if isHold(target) {
+		return err
+	}
+	hold = source.last()
+	signal.Stop(interrupts) // which waits for a signal that is being delivered
+	inUse := a.users.Load() > 0 || a.awaited.Load()
+	vmMayLive := inUse && len(interrupts) == 0
+	lost := errors.Is(err, client.ErrReleased) // which a VM's read has just found out
+	if a.listening && !vmMayLive && !lost {
+		a.served.forget()
+	}
+	if vmMayLive && !lost {
+		fmt.Fprintf(os.Stderr, "tidemark: hold %s stays, because a VM may be using it; attach again, or end it with tidemark release\n", hold.ID())
+		return err
+	}
+	// Not under Ctrl-C's context, so that the release can outlast a failover.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(serving), briefly)
+	defer cancel()
+	return errors.Join(err, hold.Release(ctx))
+}
+
+// serve returns when ctx ends, or the hold turns out to have.
+func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []string) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if len(names) == 0 {
+		for _, image := range chain.Layers().Images() {
+			if !image.Hidden() {
+				names = append(names, image.Name)
+			}
+		}
+	}
+	exports := map[string]nbd.Export{}
+	for _, name := range names {
+		file := chain.File(ctx, name)
+		if file == nil {
+			return fmt.Errorf("%w: the snapshot has no file named %s", api.NotFound, name)
+		}
+		exports[name] = heldFile{file, stop, &a.awaited}
+	}
+	if a.socket == "" && a.listen == "" {
+		dir, err := os.MkdirTemp("", "tidemark-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		a.socket = filepath.Join(dir, "nbd")
+	}
+	listener, base, err := a.bind()
+	if err != nil {
+		return err
+	}
+	if err := a.served.save(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	a.listening = true
+	if err := a.announce(base, names, exports); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	err = nbd.Serve(ctx, countingListener{listener, ctx, a}, exports)
+	if cause := context.Cause(ctx); errors.Is(cause, client.ErrReleased) {
+		return cause
+	}
+	return err
+}
+
+// bind also returns the URI of the exports, but for their names.
+func (a *attachment) bind() (net.Listener, url.URL, error) {
+	if a.listen != "" {
+		listener, err := net.Listen("tcp", a.listen)
+		if err != nil {
+			return nil, url.URL{}, err
+		}
+		return listener, url.URL{Scheme: "nbd", Host: listener.Addr().String()}, nil
+	}
+	path, err := filepath.Abs(a.socket)
+	if err != nil {
+		return nil, url.URL{}, err
+	}
+	removeDeadSocket(path)
+	listener, err := net.Listen("unix", path)
+	return listener, url.URL{Scheme: "nbd+unix", RawQuery: "socket=" + socketEscaper.Replace(url.QueryEscape(path))}, err
+}
+
+// socketEscaper keeps a path readable, and spells a space as NBD clients expect.
+var socketEscaper = strings.NewReplacer("%2F", "/", "+", "%20")
+
+// removeDeadSocket clears away what a killed attach left, so that another can
+// take its place. If that fails, so will listening.
+func removeDeadSocket(path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return
+	}
+	if live, err := net.Dial("unix", path); err == nil {
+		_ = live.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		_ = os.Remove(path)
+	}
+}
+
+func (a *attachment) announce(uri url.URL, names []string, exports map[string]nbd.Export) error {
+	for _, name := range names {
+		uri.Path = "/" + name
+		a.row(uri.String())
+		if err := a.object(&emptypb.Empty{}, map[string]any{"name": name, "size": exports[name].Size(), "uri": uri.String()}); err != nil {
+			return err
+		}
+	}
+	return a.table.Flush()
+}
+
+// A heldFile reports a read that finds the hold gone.
+type heldFile struct {
+	*io.SectionReader
+	lost    func(error)
+	awaited *atomic.Bool // cleared by the first read
+}
+
+func (f heldFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.awaited.Store(false)
+	n, err := f.SectionReader.ReadAt(p, offset)
+	if errors.Is(err, client.ErrReleased) {
+		f.lost(err)
+	}
+	return n, err
+}
+
+// A countingListener keeps an attachment's count of users until ctx ends.
+type countingListener struct {
+	net.Listener
+	ctx context.Context
+	a   *attachment
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.a.users.Add(1)
+	left := sync.OnceFunc(func() {
+		if l.ctx.Err() == nil {
+			l.a.users.Add(-1)
+		}
+	})
+	return countedConn{conn, left}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	left func()
+}
+
+func (c countedConn) Close() error {
+	c.left()
+	return c.Conn.Close()
+}

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+// This file finds the hold that attach serves from. The owner of that hold, in
+// the journal, is "attach TARGET ADDRESS", because a VM knows its disk by the address.
+
+func isHold(target string) bool { return strings.HasPrefix(target, "p") && !client.IsName(target) }
+
+// parseOwner returns what an earlier attach was told to serve, and where.
+func parseOwner(owner string) (target, address string) {
+	target, address, _ = strings.Cut(strings.TrimPrefix(owner, "attach "), " ")
+	return target, address
+}
+
+// address is empty if attach makes up a new one, to which no VM can return.
+func (a *attachment) address() (string, error) {
+	if a.socket != "" {
+		return filepath.Abs(a.socket)
+	}
+	if strings.HasSuffix(a.listen, ":0") {
+		return "", nil
+	}
+	return a.listen, nil
+}
+
+// hold prefers the hold that a dead run served at the same address. A name may
+// have moved since, and the VM must get the same bytes as before.
+func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, error) {
+	if isHold(target) {
+		return a.OpenHold(ctx, target)
+	}
+	address, err := a.address()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := a.journalDir(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := a.earlierAt(ctx, dir, address, target)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil && !earlier.Foreign {
+		fmt.Fprintf(os.Stderr, "tidemark: serving again from hold %s, which an earlier attach left\n", earlier.Hold.ID())
+		a.awaited.Store(true)
+		return earlier.Hold, nil
+	}
+	host, err := a.ownHostFor(ctx, "attach "+target+" "+address)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil {
+		return host.Citing(earlier.Hold.ID()).PinLayerWithKey(ctx, earlier.Hold.Head(), earlier.Hold.EncryptionKey())
+	}
+	hold, err := host.PinAny(ctx, target)
+	if errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound) {
+		// The hold of another address may be another VM's, so this run takes its own.
+		left := a.holdLeftOf(ctx, dir, target)
+		if left != nil {
+			return host.Citing(left.ID()).PinLayerWithKey(ctx, left.Head(), left.EncryptionKey())
+		}
+	}
+	return hold, err
+}
+
+// earlierAt returns the hold of target that a dead run served at an address, or
+// nil. Unless the hold is foreign, its journal becomes this run's.
+func (a *attachment) earlierAt(ctx context.Context, dir, address, target string) (*client.Kept, error) {
+	paths, err := journalsIn(dir, func(owner string) bool {
+		_, at := parseOwner(owner)
+		return at != "" && at == address
+	})
+	if err != nil {
+		return nil, err
+	}
+	var foreign *client.Kept
+	for _, path := range paths {
+		journal, err := a.openPatiently(ctx, path)
+		if errors.Is(err, client.ErrJournalInUse) {
+			continue // its run lives, as listening will show
+		}
+		if err != nil {
+			return nil, err
+		}
+		kept, err := journal.Recover(ctx, isVM)
+		found := holdOf(kept, target)
+		if err == nil && found != nil && !found.Foreign {
+			a.journal = journal
+			return found, nil
+		}
+		if err := errors.Join(err, journal.Close()); err != nil {
+			return nil, err
+		}
+		foreign = cmp.Or(foreign, found)
+	}
+	return foreign, nil
+}
+
+// openPatiently outwaits a run that is exiting, or a command that only looks at the journal.
+func (a *attachment) openPatiently(ctx context.Context, path string) (*client.Journal, error) {
+	deadline := time.Now().Add(2 * time.Second)
+	for {
+		journal, err := a.OpenJournal(ctx, path)
+		if !errors.Is(err, client.ErrJournalInUse) || time.Now().After(deadline) || !clock.Sleep(ctx, 50*time.Millisecond) {
+			return journal, err
+		}
+	}
+}
+
+// holdLeftOf returns the hold that a dead run still has on a deleted snapshot, or nil.
+func (a *attachment) holdLeftOf(ctx context.Context, dir, target string) *client.Hold {
+	// After an error here, the caller's own error is the one to report.
+	paths, _ := journalsIn(dir, func(owner string) bool {
+		served, _ := parseOwner(owner)
+		return served == target
+	})
+	for _, path := range paths {
+		kept, _ := a.recoverJournal(ctx, path, isVM)
+		found := holdOf(kept, target)
+		if found != nil {
+			return found.Hold
+		}
+	}
+	return nil
+}
+
+func holdOf(kept []client.Kept, target string) *client.Kept {
+	for _, k := range kept {
+		served, _ := parseOwner(k.Owner)
+		if k.Hold != nil && (target == served || target == k.Hold.Snapshot() || target == k.Hold.Head()) {
+			return &k
+		}
+	}
+	return nil
+}
+
+// A lastingHold is a layer.Source that pins its chain again if the catalog has
+// lost the hold, as the runbook for a forced start asks of every host. A hold
+// that somebody has released or fenced stays ended.
+type lastingHold struct {
+	// serving bounds pinning, because a pin that one read gave up on would be released.
+	serving context.Context
+	current atomic.Pointer[client.Hold]
+	pinning sync.Mutex
+}
+
+func (l *lastingHold) Chain() []*api.Layer { return l.current.Load().Chain() }
+
+func (l *lastingHold) EncryptionKey() []byte { return l.current.Load().EncryptionKey() }
+
+func (l *lastingHold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	for {
+		hold := l.current.Load()
+		err := hold.ReadRange(ctx, i, p, offset)
+		if !errors.Is(err, client.ErrReleased) {
+			return err
+		}
+		if failure := l.replace(hold); failure != nil {
+			return failure
+		}
+	}
+}
+
+func (l *lastingHold) replace(gone *client.Hold) error {
+	l.pinning.Lock()
+	defer l.pinning.Unlock()
+	if l.current.Load() != gone {
+		return nil
+	}
+	hold, err := gone.PinAgain(l.serving)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "tidemark: the catalog has lost hold %s, and hold %s takes its place\n", gone.ID(), hold.ID())
+	l.current.Store(hold)
+	return nil
+}
+
+// last returns the hold to release, once no pin is under way.
+func (l *lastingHold) last() *client.Hold {
+	l.pinning.Lock()
+	defer l.pinning.Unlock()
+	return l.current.Load()
+}

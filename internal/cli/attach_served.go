@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
+)
+
+// A VM knows its disk by an address, and must never get other bytes there. Its hold
+// usually tells the next attach what those were. But a restore or a forced start can
+// lose the hold, and the name may stand for another snapshot by then. So attach keeps a
+// file that says what it serves at an address, until it knows that the VM is gone.
+
+const servedSuffix = ".served"
+
+// served is the content of such a file.
+type served struct {
+	Boot   string `json:"boot"` // no VM outlives its boot
+	Target string `json:"target"`
+	Head   string `json:"head"`
+	Hold   string `json:"hold"`
+
+	path string // empty if no VM can return to the address
+}
+
+// checkServed refuses a hold if a VM may have got other bytes for the same target at this
+// address. Otherwise it returns what to save once this run is listening.
+func (a *attachment) checkServed(ctx context.Context, target, hold, head string) (served, error) {
+	address, err := a.address()
+	if err != nil || address == "" || isHold(target) {
+		return served{}, err
+	}
+	dir, err := a.journalDir(ctx)
+	if err != nil {
+		return served{}, err
+	}
+	now := served{Boot: kvfile.BootID(), Target: target, Head: head, Hold: hold}
+	now.path = filepath.Join(dir, fmt.Sprintf("%x%s", sha256.Sum256([]byte(address)), servedSuffix))
+	earlier, err := readServed(now.path)
+	if err != nil {
+		return served{}, err
+	}
+	if earlier.Boot == now.Boot && earlier.Target == target && earlier.Head != head {
+		return served{}, fmt.Errorf(
+			"%w: %s was layer %s when it was last attached at %s; "+
+				"if that VM still runs, attach that layer, and otherwise run tidemark release %s on this machine",
+			api.NameMoved, target, earlier.Head, address, earlier.Hold)
+	}
+	return now, nil
+}
+
+// readServed returns the zero value if there is no file.
+func readServed(path string) (served, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return served{}, nil
+	}
+	if err != nil {
+		return served{}, err
+	}
+	s := served{path: path}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return served{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func (s served) save() error {
+	if s.path == "" {
+		return nil
+	}
+	text, _ := json.Marshal(s) // it has only strings
+	return dirs.WriteFile(s.path, text)
+}
+
+// forget is for an address whose VM is gone.
+func (s served) forget() {
+	_ = os.Remove(s.path) // if it stays, a later attach is refused and says what to do
+}
+
+// forgetServed takes the release of holds as the user's word that their VMs are gone.
+// After an error the files stay, which loses nothing.
+func (r *remote) forgetServed(ctx context.Context, holds []string) {
+	dir, err := r.journalDir(ctx)
+	if err != nil {
+		return
+	}
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"+servedSuffix))
+	for _, path := range paths {
+		s, err := readServed(path)
+		if err == nil && slices.Contains(holds, s.Hold) {
+			s.forget()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+var backupGroup = commandGroup("backup", "Back up the catalog to the bucket, and restore it")
+
+func init() {
+	take := &cobra.Command{
+		Use:   "take",
+		Short: "Copy the catalog to the bucket, while it serves",
+		Long: `Take prints the backup's ID once it is complete. A backup has the catalog, not the
+layers, and keeps nothing from being deleted. Set backup_every for a schedule.`,
+		Example: `  tidemark backup take`,
+		Args:    cobra.NoArgs,
+	}
+	newRemote(take, untilDone, func(ctx context.Context, r *remote, _ []string) error {
+		shards, err := countShards(ctx, r)
+		if err != nil {
+			return err
+		}
+		id, replies, err := backup.Take(ctx, r.Raw(), shards)
+		if err != nil {
+			return err
+		}
+		total := &api.BackUpShardResponse{}
+		for _, reply := range replies {
+			total.Rows, total.Bytes = total.Rows+reply.Rows, total.Bytes+reply.Bytes
+		}
+		r.row(id)
+		return r.object(total, map[string]any{"backup": id})
+	})
+
+	list := &cobra.Command{
+		Use:     "list --config FILE",
+		Short:   "List the complete backups, oldest first",
+		Long:    "List reads the bucket that a node's configuration names, and needs no running node.",
+		Example: `  tidemark backup list --config /etc/tidemark/node.toml`,
+		Args:    cobra.NoArgs,
+	}
+	onBucket(list, func(ctx context.Context, _ config.Node, layers *store.Layers, _ []string) error {
+		done, err := backup.List(ctx, layers)
+		for _, id := range done {
+			fmt.Fprintln(list.OutOrStdout(), id)
+		}
+		return err
+	})
+	backupGroup.AddCommand(take, list)
+}
+
+// onBucket makes cmd call run with the repository that a node's file names.
+func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.Layers, []string) error) {
+	path := cmd.Flags().String("config", config.DefaultPath, "a node's configuration `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := loadConfig(*path)
+		if err != nil {
+			return err
+		}
+		buckets, err := store.OpenAll(c.Stores)
+		if err != nil {
+			return err
+		}
+		layers, _, err := store.Find(cmd.Context(), buckets)
+		if errors.Is(err, store.ErrMissing) {
+			return fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
+		} else if err != nil {
+			return fmt.Errorf("looking for the repository: %w", err)
+		}
+		return run(cmd.Context(), c, layers, args)
+	}
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+const restorePlan = `The repository passes to a new cluster, founded by %s, which starts from backup %s.
+The old cluster of repository %s, in %s, can never run again. Turn it off first.
+Whatever was acknowledged after the backup began may be lost:
+  - snapshots, holds, names and fences vanish, and deleted snapshots may return;
+  - every holder's ID stops working, so hosts must register again.
+No object is deleted until "tidemark gc resume --restored", and those that were made
+after the backup stay until "tidemark gc accept-loss".`
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP --config FILE",
+		Short: "Hand the repository to a new cluster, which starts from a backup",
+		Long: `Restore is for a catalog whose disks are all lost. Give it the configuration of a
+node of the new cluster, and then start that cluster with empty directories.
+Read docs/operations.md first.
+
+It refuses a bucket whose cluster is running. Unless that was stopped cleanly, it
+takes 12 seconds to make sure.`,
+		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
+		Args:    cobra.ExactArgs(1),
+	}
+	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off; its nodes will exit, and all that they did since the backup is lost")
+	asker := &remote{}
+	asker.asksFirst(cmd)
+	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
+		if err := layers.Check(ctx); err != nil {
+			return err
+		}
+		// A restore ends the old cluster for good, so the new one must be able to start.
+		if _, err := keyring.Inspect(ctx, layers, c.MasterKey); err != nil {
+			return fmt.Errorf("opening the keyring: %w; see docs/encryption.md", err)
+		}
+		shards, err := backup.Verify(ctx, layers, args[0])
+		if err != nil {
+			return fmt.Errorf("%w; choose another from tidemark backup list", err)
+		}
+		records, err := readAllRecords(ctx, layers, shards)
+		if err != nil {
+			return err
+		}
+		// Nobody would ever report or delete the objects of a shard that was left out.
+		if c.Shards < len(records) {
+			return fmt.Errorf("%w: the backup has %d shards, and the repository has had %d; set shards to at least %[3]d in every node's file",
+				ErrUsage, shards, len(records))
+		}
+		bucket := strings.TrimSuffix(c.Stores[0].URL+"/"+c.Stores[0].Bucket+"/"+c.Stores[0].Prefix, "/")
+		plan := fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
+		return asker.confirmed(cmd, plan, func(ctx context.Context) error {
+			if !*evenIfRunning {
+				period := cmp.Or(c.Testing.RecordEvery, ownership.DefaultPeriod)
+				if err := checkStopped(ctx, layers, records, period); err != nil {
+					return err
+				}
+			}
+			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders, Records: records}); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "now start the new nodes with empty directories, and run tidemark fsck")
+			return nil
+		})
+	})
+	backupGroup.AddCommand(cmd)
+}
+
+// checkStopped fails if a cluster is using the buckets, as when the file of a rehearsal names
+// the real ones. Each of its shards would replace its ownership record within a period.
+func checkStopped(ctx context.Context, layers *store.Layers, seen [][]string, period time.Duration) error {
+	looks := 6
+	if !slices.ContainsFunc(slices.Concat(seen...), isNotFinal) {
+		looks = 1
+	}
+	for range looks {
+		if !clock.Sleep(ctx, period/5) {
+			return ctx.Err()
+		}
+		for shard, before := range seen {
+			now, err := layers.ReadRecords(ctx, ids.Shard(shard))
+			if err != nil {
+				return err
+			}
+			if !slices.Equal(ownership.Values(now), before) {
+				return fmt.Errorf("shard %d has just written to this bucket, so its cluster is running, and nothing was changed; "+
+					"check that the file names the bucket that you mean, and turn that cluster off", shard)
+			}
+		}
+	}
+	return nil
+}
+
+func isNotFinal(value string) bool {
+	record, err := recovery.ParseRecord(value)
+	return err != nil || !record.Final
+}
+
+// readAllRecords reads the ownership records of the backup's shards, and of any that
+// were added after it.
+func readAllRecords(ctx context.Context, layers *store.Layers, inBackup int) (all [][]string, _ error) {
+	for shard := 0; ; shard++ {
+		records, err := layers.ReadRecords(ctx, ids.Shard(shard))
+		if err != nil {
+			return nil, err
+		}
+		values := ownership.Values(records)
+		if shard >= inBackup && slices.Max(values) == "" {
+			return all, nil
+		}
+		all = append(all, values)
+	}
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	var reason string
+	cmd := &cobra.Command{
+		Use:   "fence HOLDER --reason TEXT",
+		Short: "Attest that a holder is dead, and end all its holds",
+		Long: `Fence is the only way to end the holds of a host that crashed. Use it once you
+know that this life of the host can no longer run its VMs. It cannot be undone.`,
+		Example: `  tidemark holders web-17
+  tidemark fence $HOLDER --reason "powered off through its BMC"`,
+		Args: cobra.ExactArgs(1),
+	}
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		holds := 0
+		for _, err := range r.Host(args[0]).Holds(ctx) {
+			if errors.Is(err, api.HolderFenced) {
+				break // a fence may be repeated
+			} else if err != nil {
+				return err
+			}
+			holds++
+		}
+		plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", args[0], english.Plural(holds, "hold", ""))
+		return r.confirmed(cmd, plan, func(ctx context.Context) error {
+			if err := r.Fence(ctx, args[0], reason); err != nil {
+				return err
+			}
+			r.row("fenced " + args[0])
+			return r.object(&api.FenceHostResponse{}, map[string]any{"holder": args[0]})
+		})
+	})
+	r.asksFirst(cmd)
+	cmd.Flags().StringVar(&reason, "reason", "", "how you know that it is dead")
+	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "force-start",
+		Short: "Start shards that wait for a lost node, or that another history has stopped",
+		Long: `A shard that has lost its majority waits until all its replicas are in reach,
+because any of them may hold the only copy of a write. Force-start ends the wait:
+the best log in reach becomes the truth, and the absent replicas are given up.
+
+A shard whose ownership record is of another history, stale or gone is stopped by
+that. Force-start shows the records, and lets the shard take over exactly those.
+
+Bring the missing nodes back instead, if you can. If you cannot, make sure that
+they are off, and that no other cluster uses the bucket.`,
+		Example: `  tidemark force-start --node http://10.0.0.1:7401
+  tidemark force-start --shard 2 --yes`,
+		Args: cobra.NoArgs,
+	}
+	only := cmd.Flags().IntSlice("shard", nil, "start only this shard; repeat it to name more (default all that wait)")
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		wanted := func(shard ids.Shard) bool { return len(*only) == 0 || slices.Contains(*only, int(shard)) }
+		forced, err := r.forceStalled(ctx, cmd, wanted)
+		if err != nil {
+			return err
+		}
+		// The user may have taken long to answer.
+		ctx, cancel := r.limit(cmd.Context())
+		defer cancel()
+		tookOver, err := r.takeOver(ctx, cmd, wanted, forced)
+		if err == nil && !tookOver && len(forced) == 0 {
+			return errors.New("no such shard is waiting for a node, or is stopped by its ownership record; nothing was changed")
+		}
+		return err
+	})
+	r.asksFirst(cmd)
+	cmd.Flags().Lookup("json").Hidden = true
+	root.AddCommand(cmd)
+}
+
+// forceStalled starts the shards that have lost their majority, and returns them.
+func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted func(ids.Shard) bool) (forced []ids.Shard, _ error) {
+	status, err := r.firstStatus(ctx)
+	if err != nil {
+		// With PostgreSQL the nodes answer, and have no replicas to report.
+		_, unreachable := countShards(ctx, r)
+		return nil, unreachable
+	}
+	stalled := slices.DeleteFunc(status.Stalled, func(o cluster.Override) bool { return !wanted(o.Shard) })
+	if len(stalled) == 0 {
+		return nil, nil
+	}
+	if i := slices.IndexFunc(stalled, func(o cluster.Override) bool { return o.Survivor == "" }); i >= 0 {
+		return nil, fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
+	}
+	err = r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
+		for _, o := range stalled {
+			if err := raft.Force(ctx, r.http, status.Repository, o); err != nil {
+				return fmt.Errorf("shard %d: %w", o.Shard, err)
+			}
+			r.row(fmt.Sprintf("shard %d starts from %s", o.Shard, o.Survivor))
+			forced = append(forced, o.Shard)
+		}
+		return nil
+	})
+	return forced, err
+}
+
+func (r *remote) firstStatus(ctx context.Context) (raft.Status, error) {
+	var failures error
+	for _, url := range r.nodes {
+		status, err := raft.StatusOf(ctx, r.http, url)
+		if err == nil {
+			return status, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return raft.Status{}, failures
+}
+
+func forcePlan(stalled []cluster.Override) string {
+	var plan strings.Builder
+	for _, o := range stalled {
+		fmt.Fprintf(&plan, "Shard %d starts from the log on %s, which ends at entry %d.\n", o.Shard, o.Survivor, o.Log.Index)
+		if len(o.Drop) > 0 {
+			fmt.Fprintf(&plan, "  It gives up the replicas on %s.\n", strings.Join(o.Drop, " and "))
+		}
+		if o.Committed > o.Log.Index {
+			fmt.Fprintf(&plan, "  Entries up to %d were committed, so writes WILL be lost.\n", o.Committed)
+		}
+	}
+	return plan.String() + `
+Whatever was acknowledged after those entries is lost for good:
+  - published snapshots vanish, and so do their descendants on other shards;
+  - holds vanish, so layers that a running VM reads can be deleted;
+  - deleted snapshots return, if they still have their bytes.
+These shards grant again once they have checked themselves against the bucket and
+every other shard. Their deletion pauses. Run "tidemark fsck", and have hosts pin
+again what they use, before "tidemark gc resume".`
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	var reason string
+	cmd := &cobra.Command{
+		Use:   "pause",
+		Short: "Stop deleting until gc resume",
+		Long: `Pause stops condemning and deleting on every shard, across restarts. A batch of
+deletions that was already under way may still land. All other work goes on.`,
+		Example: `  tidemark gc pause --reason "restoring the bucket from its backup"`,
+		Args:    cobra.NoArgs,
+	}
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		r.heading("SHARD", "COLLECTOR")
+		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.PauseCollectorResponse, error) {
+			return r.Raw().PauseCollector(ctx, &api.PauseCollectorRequest{Shard: shard, Reason: reason})
+		}, func(*api.PauseCollectorResponse) []any { return []any{"paused"} })
+		return err
+	})
+	cmd.Flags().StringVar(&reason, "reason", "paused by an operator", "what gc status will show")
+	gcGroup.AddCommand(cmd)
+}

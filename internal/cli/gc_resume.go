@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+const resumePlan = `Every layer that the restored catalog knows and does not keep will be deleted for good.
+That includes those that were kept only by holds and snapshots made after the backup.
+Stop every VM that has not pinned its layers again.
+Retention goes on too, with the rules, expiries and names of the backup: see "retention plan".`
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "resume",
+		Short: "Let the collector delete again",
+		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
+first. While an alarm still rings, as it does while replicas differ, it waits.
+After force-start or a restore, run fsck first, and gc accept-loss if it finds
+missing layers.
+
+A shard that both gc pause and an alarm have paused needs --alarm, so that a script
+which only means to end its own pause cannot end the alarm's.`,
+		Example: `  tidemark gc resume`,
+		Args:    cobra.NoArgs,
+	}
+	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
+	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		resume := func(ctx context.Context) error {
+			r.heading("SHARD", "COLLECTOR")
+			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
+				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored, Alarm: *alarm})
+			}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })
+			return err
+		}
+		if *restored {
+			return r.confirmed(cmd, resumePlan, resume)
+		}
+		return resume(ctx)
+	})
+	r.asksFirst(cmd)
+	gcGroup.AddCommand(cmd)
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+)
+
+func init() {
+	commandGroup("grant", "Sign, show and revoke the grants that hosts need").AddCommand(
+		grantSign(),
+		grantShow(),
+		revokeCommand("Make every node refuse a grant, and all writing under its terms", "grant revoke grant-01a2ce8b-d400-7abc-8def-0123456789ab",
+			`Revoke needs an admin. It ends no hold, so the host's VM reads on.
+"tidemark grant show" prints a grant's ID.`),
+	)
+}
+
+func grantSign() *cobra.Command {
+	var g client.Grant
+	cmd := &cobra.Command{
+		Use:   "sign --host HOST [--snapshot ID] [--namespace NAMESPACE]",
+		Short: "Let a host make one hold, and print the grant",
+		Long: `Sign uses the key in TIDEMARK_API_KEY, and needs no cluster. With --snapshot the host may
+pin that snapshot, and without it start a new chain. With --namespace it may publish
+there, until --valid has passed. The host must use the grant within the cluster's token
+window, and only once. docs/grants.md has the rules.`,
+		Example: `  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT --namespace ml --label sandbox=42
+  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT      # only for reading`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&g.Host, "host", "", "the `name` in the host's certificate")
+	flags.StringVar(&g.Snapshot, "snapshot", "", "the `ID` of the snapshot that it may pin")
+	flags.StringVar(&g.Namespace, "namespace", "", "where it may publish")
+	flags.StringToStringVar(&g.Labels, "label", nil, "a `NAME=VALUE` that its snapshots get; repeat it for more")
+	flags.StringSliceVar(&g.HostLabels, "host-label", nil, "the `NAME` of a further label, whose value the host may choose")
+	valid := flags.Duration("valid", 24*time.Hour, "for how long it may publish")
+	cobra.CheckErr(cmd.MarkFlagRequired("host"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		signer, err := client.NewSigner(os.Getenv(apiKeyVariable))
+		if err != nil {
+			return fmt.Errorf("%s: %w", apiKeyVariable, err)
+		}
+		if g.Namespace != "" {
+			g.Deadline = time.Now().Add(*valid)
+		}
+		g.Token = ids.NewToken().String()
+		grant, err := signer.Sign(g)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), grant)
+		return err
+	}
+	return cmd
+}
+
+func grantShow() *cobra.Command {
+	return &cobra.Command{
+		Use:     "show GRANT",
+		Short:   "Print what a grant says, and its ID, as JSON",
+		Long:    "Show needs no cluster, and cannot tell whether the grant is genuine.",
+		Example: `  tidemark grant show "$GRANT" | jq -r .id`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			g, err := apikey.ParseGrant(args[0])
+			if err != nil {
+				return fmt.Errorf("%w: %w", ErrUsage, err)
+			}
+			return json.NewEncoder(jsonEscaper{cmd.OutOrStdout()}).Encode(struct {
+				ID string `json:"id"`
+				*apikey.Grant
+			}{apikey.GrantID(g.Token), g})
+		},
+	}
+}
+
+// showsAuthority gives cmd the flags with which a host or a user shows its right to a chain.
+func (r *remote) showsAuthority(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.grant, "grant", "", "the `GRANT` from a scheduler, where hosts need one")
+	citesHolds(cmd, &r.cited)
+	cmd.MarkFlagsMutuallyExclusive("grant", "cite")
+}
+
+func citesHolds(cmd *cobra.Command, holds *[]string) {
+	cmd.Flags().StringSliceVar(holds, "cite", nil, "a live `HOLD` of yours on the chain, which hosts and users must name")
+}
+
+// refuseUsedGrant keeps this run from taking another's hold for its own, and ending it.
+func (r *remote) refuseUsedGrant(dir string) error {
+	if r.grant == "" {
+		return nil
+	}
+	g, err := client.ParseGrant(r.grant)
+	if err != nil {
+		return err
+	}
+	paths, _ := journalsIn(dir, func(string) bool { return true }) // one that cannot be read is reported elsewhere
+	for _, path := range paths {
+		if client.JournalHasToken(path, g.Token) {
+			return client.ErrGrantUsed
+		}
+	}
+	return nil
+}

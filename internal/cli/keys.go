@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+func init() {
+	add := &cobra.Command{
+		Use:   "add FILE",
+		Short: "Make a master key, and add it to a file",
+		Long: `Add makes the file if it does not exist, and never removes a key from it. Run it once,
+copy the file to every node, and name it as master_key in their configuration.
+Keep a copy somewhere safe: if the key is lost, so is every snapshot.`,
+		Example: `  tidemark keys add master.key`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			fingerprint, err := keyring.AddMaster(args[0])
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), fingerprint)
+			}
+			return err
+		},
+	}
+	status := &cobra.Command{
+		Use:     "status --config FILE",
+		Short:   "Say which master key wraps the root keys",
+		Long:    "Status reads the bucket that a node's configuration names, and fails if that node's master key does not open the keyring.",
+		Example: `  tidemark keys status --config /etc/tidemark/node.toml`,
+	}
+	rotate := &cobra.Command{
+		Use:   "rotate --config FILE",
+		Short: "Wrap the root keys under the newest master key",
+		Long: `Rotate makes the last key in the master key's file the only one that opens the keyring
+in the bucket. It rewrites no layer, row or backup, and can be repeated. Give every
+node that file first; docs/encryption.md has the steps.`,
+		Example: `  tidemark keys rotate --config /etc/tidemark/node.toml`,
+	}
+	addRoot := &cobra.Command{
+		Use:   "add-root --config FILE",
+		Short: "Add a root key, for everything that is made from now on",
+		Long: `Add-root is for when somebody else may have seen the root keys. Rotate the master key
+first. The older root keys stay, since snapshots depend on them. Replace the API keys
+next, and end the old ones with "tidemark api-key revoke root-1".`,
+		Example: `  tidemark keys add-root --config /etc/tidemark/node.toml`,
+	}
+	onKeyring(status, nil)
+	onKeyring(rotate, keyring.Rotate)
+	onKeyring(addRoot, keyring.AddRoot)
+	commandGroup("keys", "Make and rotate the master key, which protects the layers' encryption keys").AddCommand(add, status, rotate, addRoot)
+}
+
+// onKeyring makes cmd apply a change, if there is one, and then describe the keyring.
+func onKeyring(cmd *cobra.Command, change func(ctx context.Context, bucket keyring.Bucket, masterFile string) error) {
+	cmd.Args = cobra.NoArgs
+	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) error {
+		if change != nil {
+			if err := layers.Check(ctx); err != nil {
+				return err
+			}
+			if err := change(ctx, layers, c.MasterKey); err != nil {
+				return err
+			}
+		}
+		status, err := keyring.Inspect(ctx, layers, c.MasterKey)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "root keys:   %d\nwrapped by:  %s\nin the file: %s\n", status.RootKeys, status.WrappedBy, strings.Join(status.InFile, " "))
+		return nil
+	})
+}

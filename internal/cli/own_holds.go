@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
+)
+
+// A run's holds are its own until it releases them, or hands them over to the
+// user. Each run has a journal of them, and keeps it locked. So a journal that
+// can be locked, and is not a copy, is that of a run which died. Its holds can be
+// released, except those that have an owner: a VM, which may live on.
+
+// tidyingTime bounds how long a run works for the dead ones.
+const tidyingTime = 5 * time.Second
+
+// registeringTime is how long a run waits for shard 0 if it remembers its holder.
+const registeringTime = 2 * time.Second
+
+// holdsWhileRunning gives cmd the flag that r.ownHost needs.
+func (r *remote) holdsWhileRunning(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.holder, "holder", "", "take holds as this `ID` (default $TIDEMARK_HOLDER, or one for this machine's command line)")
+	r.showsAuthority(cmd)
+}
+
+// ownHost returns a registered Host whose holds a later run releases if this
+// one is killed. Call it once. Releasing with a context that has ended is fine.
+func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
+	return r.ownHostFor(ctx, "")
+}
+
+// ownHostFor is ownHost for the holds of an owner, which no later run releases.
+func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, error) {
+	// A command with no time limit must still say when it cannot reach the cluster.
+	reach, cancel := context.WithTimeout(ctx, max(r.timeout, briefly))
+	defer cancel()
+	dir, err := r.journalDir(reach)
+	if err != nil {
+		return nil, err
+	}
+	host := r.Host(cmp.Or(r.holder, os.Getenv("TIDEMARK_HOLDER")))
+	if host.ID() == "" {
+		host, err = r.registerCLI(reach, dir)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := r.releaseLeftovers(ctx, dir); err != nil && ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, "tidemark: an earlier run left holds, and the next will try again to release them:", escapeLines(err.Error()))
+	}
+	if err := r.refuseUsedGrant(dir); err != nil {
+		return nil, err
+	}
+	host = host.Citing(r.cited...).WithGrant(r.grant)
+	for {
+		// Another run may take a new journal for a dead one's before it is locked.
+		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, rand.Text()+".journal"))
+		if !errors.Is(err, client.ErrJournalInUse) {
+			return host.Journalled(r.journal, owner), err
+		}
+	}
+}
+
+// registerCLI returns the holder of this boot's commands. It remembers the
+// answer, because only shard 0 can give it, and holds on other shards must not
+// depend on that one. It still asks, in case the catalog has been restored.
+func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, error) {
+	name, err := r.machineName()
+	if err != nil {
+		return nil, err
+	}
+	// Without a boot ID all boots share a holder, which the journals can bear.
+	boot := cmp.Or(kvfile.BootID(), "unknown")
+	life := name + " " + boot + " "
+	path := dir + ".holder"
+	text, _ := os.ReadFile(path) // without it, the run waits for shard 0
+	remembered, known := strings.CutPrefix(string(text), life)
+	if known {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, registeringTime)
+		defer cancel()
+	}
+	host, err := r.Register(ctx, name+"/cli", boot)
+	if known && api.ReasonOf(err).Retryable() {
+		return r.Host(remembered), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if host.ID() != remembered {
+		_ = dirs.WriteFile(path, []byte(life+host.ID())) // the next run tries again
+	}
+	return host, nil
+}
+
+// journalDir is one for each machine, because a home directory may be shared
+// by machines that do not see each other's locks.
+func (r *remote) journalDir(ctx context.Context) (string, error) {
+	machine, err := os.Hostname()
+	if err != nil {
+		return "", err
+	}
+	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return "", err
+	}
+	state := os.Getenv("TIDEMARK_STATE")
+	if state == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			home = filepath.Join(os.TempDir(), fmt.Sprint("tidemark-", os.Getuid()))
+		}
+		state = filepath.Join(cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state")), "tidemark")
+	}
+	dir := filepath.Join(state, machine, filepath.Base(topology.Repository))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", fmt.Errorf("%w; set TIDEMARK_STATE to a directory for the journal of holds", err)
+	}
+	return dir, nil
+}
+
+// journalsIn lists the journals that have a hold whose owner matches. The empty
+// owner matches those that have no owner's hold at all.
+func journalsIn(dir string, matches func(owner string) bool) ([]string, error) {
+	files, failed := os.ReadDir(dir)
+	var paths []string
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".journal" {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		owners, err := client.JournalOwners(path)
+		if errors.Is(err, fs.ErrNotExist) { // its run has just ended
+			continue
+		}
+		failed = cmp.Or(failed, err)
+		// A run has one owner at most.
+		if err == nil && matches(cmp.Or(owners...)) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, failed
+}
+
+// recoverJournal returns the holds that a dead run's running owners have, and
+// releases its others. A run that lives has none.
+func (r *remote) recoverJournal(ctx context.Context, path string, running func(owner string) bool) ([]client.Kept, error) {
+	journal, err := r.OpenJournal(ctx, path)
+	if errors.Is(err, client.ErrJournalInUse) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	kept, err := journal.Recover(ctx, running)
+	kept = slices.DeleteFunc(kept, func(k client.Kept) bool { return k.Lost })
+	return kept, errors.Join(err, journal.Close())
+}
+
+func isVM(owner string) bool { return owner != "" }
+
+// releaseLeftovers does not even lock the journal of a VM, which a restarted
+// attach may want at this moment.
+func (r *remote) releaseLeftovers(ctx context.Context, dir string) error {
+	ctx, cancel := context.WithTimeout(ctx, tidyingTime)
+	defer cancel()
+	paths, failed := journalsIn(dir, func(owner string) bool { return !isVM(owner) })
+	for _, path := range paths {
+		_, err := r.recoverJournal(ctx, path, isVM)
+		failed = cmp.Or(failed, err)
+	}
+	return failed
+}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+var retentionGroup = commandGroup("retention", "Have the cluster delete a namespace's old snapshots by itself")
+
+func init() {
+	rule := &api.RetentionRule{}
+	var olderThan age
+	cmd := &cobra.Command{
+		Use:   "set NAMESPACE",
+		Short: "Give a namespace a retention rule, in place of the one that it has",
+		Long: `Set shows what the rule would delete now, and then, once you agree, has the cluster
+apply it from now on. Of the snapshots that have every --label, the rule keeps the
+newest --keep-last, those younger than --older-than, and those with a name. It
+ignores snapshots that have an expiry of their own, and never ends a hold.
+
+With --per-label, --keep-last counts for each value of that label, and snapshots
+without the label are left alone.`,
+		Example: `  tidemark retention set ci --older-than 30d --dry-run
+  tidemark retention set agents --keep-last 3 --per-label sandbox --older-than 1h --yes`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.Var(&olderThan, "older-than", "delete only snapshots older than this, such as 90m, 12h or 30d")
+	flags.Int32Var(&rule.KeepLast, "keep-last", 0, "keep the newest `N`, whatever their age")
+	flags.StringVar(&rule.PerLabel, "per-label", "", "keep the newest for each value of the label with this `NAME`")
+	flags.StringToStringVar(&rule.Labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")
+	dryRun := flags.Bool("dry-run", false, "list what would go, and change nothing")
+	cmd.MarkFlagsOneRequired("older-than", "keep-last")
+	r := newRemote(cmd, 2*time.Minute, func(ctx context.Context, r *remote, args []string) error {
+		rule.OlderThanMs = olderThan.milliseconds()
+		if flags.Changed("older-than") && olderThan == 0 || flags.Changed("keep-last") && rule.KeepLast == 0 {
+			return fmt.Errorf("%w: 0 would keep nothing; leave the flag out if you mean that", ErrUsage)
+		}
+		plan, err := r.PlanRetention(ctx, args[0], rule)
+		if err != nil {
+			return err
+		}
+		if *dryRun {
+			return r.printPlan(plan)
+		}
+		return r.confirmed(cmd, describeNewRule(args[0], rule, plan), func(ctx context.Context) error {
+			return r.setRetention(ctx, args[0], rule)
+		})
+	})
+	r.asksFirst(cmd)
+	retentionGroup.AddCommand(cmd)
+}
+
+func init() {
+	plan := &cobra.Command{
+		Use:   "plan NAMESPACE",
+		Short: "List what the namespace's rule and its snapshots' expiries would delete now",
+		Long: `Plan changes nothing. It also works while retention waits, as it does after a restore,
+and then shows what "gc resume" would let it delete.`,
+		Example: `  tidemark retention plan ci`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(plan, 2*time.Minute, func(ctx context.Context, r *remote, args []string) error {
+		resp, err := r.PlanRetention(ctx, args[0], nil)
+		if err != nil {
+			return err
+		}
+		return r.printPlan(resp)
+	})
+
+	remove := &cobra.Command{
+		Use:   "remove NAMESPACE",
+		Short: "Remove a namespace's retention rule",
+		Long: `Once remove has succeeded, nothing more is deleted under the rule. Snapshots keep
+their own expiries.`,
+		Example: `  tidemark retention remove ci`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(remove, briefly, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil) })
+	retentionGroup.AddCommand(plan, remove)
+}
+
+func (r *remote) setRetention(ctx context.Context, namespace string, rule *api.RetentionRule) error {
+	if err := r.SetRetention(ctx, namespace, rule); err != nil {
+		return err
+	}
+	r.row(fmt.Sprintf("The retention of %s is now: %s.", namespace, describeRule(rule)))
+	return r.object(&api.SetRetentionResponse{}, nil)
+}
+
+func describeRule(rule *api.RetentionRule) string {
+	if rule == nil {
+		return "none"
+	}
+	var kept []string
+	if rule.KeepLast > 0 {
+		last := fmt.Sprintf("the last %d", rule.KeepLast)
+		if rule.PerLabel != "" {
+			last += " of each " + rule.PerLabel
+		}
+		kept = append(kept, last)
+	}
+	if rule.OlderThanMs > 0 {
+		younger := age(time.Duration(rule.OlderThanMs) * time.Millisecond)
+		kept = append(kept, "all younger than "+younger.String())
+	}
+	text := "keep " + strings.Join(kept, " and ")
+	if len(rule.Labels) > 0 {
+		text += ", among those with " + labelList(rule.Labels)
+	}
+	return text
+}
+
+func planTotals(plan *api.PlanRetentionResponse) string {
+	totals := fmt.Sprintf("Of %d snapshots, the rule would delete %d now, and %d have expired. Spared for their names: %d.",
+		plan.Examined, plan.ByRule, plan.ByExpiry, plan.Named)
+	if plan.Incomplete {
+		totals += " The namespace is too large to list in time, so more would go than that."
+	}
+	return totals
+}
+
+func describePlanned(s *api.Snapshot) string {
+	return strings.TrimSpace(fmt.Sprintf("%s from %s %s", s.Id, timeOf(s.CreatedUnixMs), labelList(s.Labels)))
+}
+
+// describeNewRule shows the newest that would go, because those are the likeliest mistake.
+func describeNewRule(namespace string, rule *api.RetentionRule, plan *api.PlanRetentionResponse) string {
+	const shown = 20
+	text := fmt.Sprintf("From now on, %s will %s. The others are deleted for good.\n%s", namespace, describeRule(rule), planTotals(plan))
+	for _, s := range plan.Snapshots[:min(len(plan.Snapshots), shown)] {
+		text += "\n  " + escapeLine(describePlanned(s))
+	}
+	return text
+}
+
+func (r *remote) printPlan(plan *api.PlanRetentionResponse) error {
+	for _, s := range plan.Snapshots {
+		r.row("would delete " + describePlanned(s))
+	}
+	if unseen := plan.ByRule + plan.ByExpiry - int64(len(plan.Snapshots)); unseen > 0 {
+		r.row(fmt.Sprintf("and %d older ones", unseen))
+	}
+	r.row(planTotals(plan))
+	return r.object(plan, nil)
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	var cited []string
+	cmd := &cobra.Command{
+		Use:   "seal LAYER",
+		Short: "Verify uploaded layers, so that they can be pinned",
+		Long: `Seal checks the stored bytes of a layer and of its open ancestors. Publish does
+this by itself.`,
+		Example: `  tidemark seal $LAYER`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		resp, err := r.Raw().Seal(ctx, &api.SealRequest{Layer: args[0], CitedHolds: cited})
+		if err != nil {
+			return err
+		}
+		r.row("sealed " + args[0])
+		return r.object(resp, map[string]any{"layer": args[0]})
+	})
+	citesHolds(cmd, &cited)
+	root.AddCommand(cmd)
+}

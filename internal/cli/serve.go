@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/base/heap"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/node"
+)
+
+func init() {
+	var path string
+	var jsonLogs, insecure bool
+	cmd := &cobra.Command{
+		Use:     "serve --config FILE",
+		Short:   "Run one node of a cluster",
+		Long:    "Run one node until it gets SIGINT or SIGTERM. docs/configuration.md describes the file.",
+		Example: "  tidemark serve --config /etc/tidemark/node.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := loadConfig(path)
+			if err != nil {
+				return err
+			}
+			if !insecure {
+				if err := c.CheckExposure(); err != nil {
+					return err
+				}
+			}
+			// The heap is small, and would be collected many times a second. It has
+			// the half of cache_mib that buffers writes, and the calls in progress.
+			rowsMiB := c.CacheMiB / 2
+			if c.Engine == config.EnginePostgres {
+				rowsMiB = c.CacheMiB // its whole cache is on the heap
+			}
+			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+				go heap.Keep(cmd.Context(), uint64(768+rowsMiB)<<20)
+			}
+			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+			if jsonLogs {
+				logs = slog.NewJSONHandler(jsonEscaper{os.Stderr}, nil)
+			}
+			slog.SetDefault(slog.New(logs)) // for libraries
+			return node.Run(cmd.Context(), c, slog.Default())
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", config.DefaultPath, "the node's configuration `file`")
+	cmd.Flags().BoolVar(&jsonLogs, "json", false, "log JSON, one object on each line")
+	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback with no credential, so that whoever reaches the port can delete everything")
+	root.AddCommand(cmd)
+}

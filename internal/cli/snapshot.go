@@ -1,0 +1,3 @@
+package cli
+
+var snapshotGroup = commandGroup("snapshot", "Show, list and delete snapshots")

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+func init() {
+	snapshotGroup.AddCommand(deleteCommand("delete"))
+	root.AddCommand(deleteCommand("rm"))
+}
+
+func deleteCommand(name string) *cobra.Command {
+	var named bool
+	cmd := &cobra.Command{
+		Use:   name + " SNAPSHOT...",
+		Short: "Delete snapshots",
+		Long: `Delete removes snapshots for good. Their layers go within seconds, except those
+that another snapshot or a hold still needs. Given a name, it removes that name
+and its snapshot. A snapshot with any other name is refused, unless --named.
+
+"tidemark rm" and "tidemark snapshot delete" are the same.`,
+		Example: `  tidemark rm $SNAPSHOT python:3.11
+  tidemark ls --namespace ci --json | jq -r .id | xargs tidemark rm --yes`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		plan := "This deletes for good, with the layers that nothing else needs:"
+		var doomed []deletion
+		for _, arg := range args {
+			d, line, err := planDeletion(ctx, r, arg)
+			if err != nil {
+				return err
+			}
+			if i := slices.IndexFunc(d.names, func(n string) bool { return !slices.Contains(args, n) }); i >= 0 && !named {
+				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
+			}
+			if !slices.ContainsFunc(doomed, func(other deletion) bool { return other.id == d.id }) {
+				doomed, plan = append(doomed, d), plan+"\n  "+line
+			}
+		}
+		return r.confirmed(cmd, plan, func(ctx context.Context) error {
+			for _, d := range doomed {
+				if err := d.carryOut(ctx, r); err != nil {
+					return err
+				}
+				r.row("deleted " + d.id)
+				if err := r.object(&api.DeleteSnapshotResponse{}, map[string]any{"snapshot": d.id}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	r.asksFirst(cmd)
+	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
+	return cmd
+}
+
+// A deletion is a snapshot, and the names that the user agreed to lose with it.
+type deletion struct {
+	id    string
+	names []string
+}
+
+// errReplaced means that a snapshot is gone, but not its data.
+var errReplaced = errors.New("a squash has replaced it")
+
+// carryOut fails if the snapshot has gained a name since the plan was made. It
+// also fails if a name has moved or the snapshot has been squashed, because the
+// data then may live on under another ID.
+func (d deletion) carryOut(ctx context.Context, r *remote) error {
+	for _, name := range d.names {
+		err := r.MoveName(ctx, name, d.id, "")
+		if errors.Is(err, api.NameMoved) {
+			_, gone := r.Resolve(ctx, name)
+			if errors.Is(gone, api.NotFound) {
+				continue // somebody else has removed it
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
+		}
+	}
+	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id})
+	if err == nil && deleted.ReplacedBy != "" {
+		return fmt.Errorf("%s: %w; to delete its data, delete %s", d.id, errReplaced, deleted.ReplacedBy)
+	}
+	return err
+}
+
+func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
+	s, chain, err := r.Snapshot(ctx, arg)
+	if gone := errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound); gone && !client.IsName(arg) {
+		return deletion{id: arg}, arg + ", which is gone already", nil
+	} else if err != nil {
+		return deletion{}, "", err
+	}
+	for _, l := range chain {
+		s.Size, s.Depth = s.Size+l.Spec.GetSize(), s.Depth+1
+	}
+	names, err := r.namesOf(ctx, s.Id)
+	return deletion{s.Id, names[s.Id]}, describeSnapshot(s, names[s.Id]), err
+}
+
+func describeSnapshot(s *api.Snapshot, names []string) string {
+	line := fmt.Sprintf("%s in %s: %s, %s, from %s %s", s.Id, s.Namespace, english.Plural(int(s.Depth), "layer", ""), byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
+	if line = strings.TrimSpace(line); len(names) > 0 {
+		line += ", called " + strings.Join(names, " and ")
+	}
+	return escapeLine(line)
+}

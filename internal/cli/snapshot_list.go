@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+func init() {
+	snapshotGroup.AddCommand(listCommand("list"))
+	root.AddCommand(listCommand("ls"))
+}
+
+func listCommand(name string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: "List snapshots, with their sizes and names",
+		Long: `List shows snapshots shard by shard. A size is that of the whole chain, so a layer
+that several snapshots share counts in each. Without --namespace, a user sees all of
+their namespaces, and anybody else sees "default".
+
+"tidemark ls" and "tidemark snapshot list" are the same.`,
+		Example: `  tidemark ls
+  tidemark ls --namespace ci --label image=python --json`,
+		Args: cobra.NoArgs,
+	}
+	query := selectsSnapshots(cmd)
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+		names, err := r.namesOf(ctx, "")
+		if err != nil {
+			return err
+		}
+		namespaces := []string{query.Namespace}
+		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
+			namespaces, err = r.ownNamespaces(ctx)
+			if err != nil {
+				return err
+			}
+		}
+		r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
+		for _, namespace := range namespaces {
+			query.Namespace = namespace
+			if err := r.listSnapshots(ctx, *query, names); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmd
+}
+
+// ownNamespaces returns those that a user may write, or else those that they may read.
+func (r *remote) ownNamespaces(ctx context.Context) ([]string, error) {
+	scope := r.who.Namespaces
+	if len(scope) == 0 {
+		scope = r.who.ReadOnly
+	}
+	var namespaces []string
+	for _, entry := range scope {
+		prefix, isPattern := strings.CutSuffix(entry, "*")
+		if !isPattern {
+			namespaces = append(namespaces, entry)
+			continue
+		}
+		for namespace, err := range r.Namespaces(ctx, prefix) {
+			if err != nil {
+				return nil, err
+			}
+			namespaces = append(namespaces, namespace.Name)
+		}
+	}
+	slices.Sort(namespaces)
+	return slices.Compact(namespaces), nil
+}
+
+func (r *remote) listSnapshots(ctx context.Context, query client.Query, names map[string][]string) error {
+	for s, err := range r.Find(ctx, query) {
+		if err != nil {
+			return err
+		}
+		called := styled{green, strings.Join(names[s.Id], ",")}
+		r.row(s.Id, s.Namespace, s.Head, timeOf(s.CreatedUnixMs), s.Depth, byteCount(s.Size), called, labelList(s.Labels))
+		if err := r.object(s, map[string]any{"names": append([]string{}, names[s.Id]...)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectsSnapshots gives cmd the flags that fill in a query.
+func selectsSnapshots(cmd *cobra.Command) *client.Query {
+	query := &client.Query{Sizes: true}
+	cmd.Flags().StringVar(&query.Namespace, "namespace", "default", "the namespace to look in")
+	cmd.Flags().StringToStringVar(&query.Labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")
+	return query
+}

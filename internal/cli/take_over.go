@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
+)
+
+const takeOverPlan = `
+Another history of these shards has got further than this one: the cluster that this is
+a copy of, or the disks that were lost. If it still exists, use that one instead.
+Once this one has taken over, the other stops, and all that only it knows is lost.
+These shards grant again after about half a minute, once they have checked themselves
+against the bucket and every other shard. Their deletion pauses. Run "tidemark fsck",
+and have hosts pin again what they use, before "tidemark gc resume".`
+
+// takeOver is the second half of force-start. It finds the shards that their ownership
+// records have stopped, shows the records, and has the shards accept them.
+func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(ids.Shard) bool, forced []ids.Shard) (bool, error) {
+	shards, err := r.awaitVerdicts(ctx, cmd, forced)
+	if err != nil {
+		return false, err
+	}
+	var plan strings.Builder
+	var requests []*api.TakeOverRequest
+	for id, shard := range shards {
+		owner := shard.Collector.GetOwnership()
+		if !wanted(ids.Shard(id)) || !ownership.NeedsTakeover(owner.GetState()) {
+			continue
+		}
+		requests = append(requests, &api.TakeOverRequest{Shard: uint32(id), Records: owner.Records})
+		fmt.Fprintf(&plan, "Shard %d, which knows %d snapshots and %d layers, takes over:\n", id, shard.Collector.Snapshots, shard.Collector.Layers)
+		if owner.State == api.OwnershipState_OWNERSHIP_STATE_STALE {
+			plan.WriteString("  a bucket that is OLDER than the catalog, and lacks the layers that were stored since;\n")
+		}
+		for bucket, record := range owner.Records {
+			fmt.Fprintf(&plan, "  in store %d, the record %q\n", bucket+1, record)
+		}
+	}
+	if len(requests) == 0 {
+		return false, nil
+	}
+	return true, r.confirmed(cmd, plan.String()+takeOverPlan, func(ctx context.Context) error {
+		for _, req := range requests {
+			if _, err := r.Raw().TakeOver(ctx, req); err != nil {
+				return fmt.Errorf("shard %d: %w", req.Shard, err)
+			}
+			r.row(fmt.Sprintf("shard %d takes over the bucket", req.Shard))
+		}
+		return nil
+	})
+}
+
+// awaitVerdicts returns every shard's status, once those that were just forced have
+// read their records. It does not wait for a bucket that is down.
+func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, forced []ids.Shard) ([]*api.ShardStatus, error) {
+	const timeout = 15 * time.Second
+	for began := time.Now(); ; {
+		status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(forced, func(id ids.Shard) bool {
+			if int(id) >= len(status.Shards) {
+				return true
+			}
+			owner := status.Shards[id].Collector.GetOwnership()
+			return len(owner.GetRecords()) == 0 || owner.State == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
+		})
+		if i < 0 {
+			return status.Shards, nil
+		}
+		if time.Since(began) > timeout || !clock.Sleep(ctx, 200*time.Millisecond) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Shard %d has yet to read its ownership record. See tidemark status, and run this again if it says so.\n", forced[i])
+			return status.Shards, nil
+		}
+	}
+}

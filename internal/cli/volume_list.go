@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List this host's volumes",
+		Example: `  tidemark volume list --json`,
+		Args:    cobra.NoArgs,
+	}
+	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, _ []string) error {
+		resp, err := a.ListVolumes(ctx, &api.ListVolumesRequest{})
+		if err != nil {
+			return err
+		}
+		a.heading("NAME", "SNAPSHOT", "DEPTH", "STORED", "UNSAVED", "ERROR")
+		for _, v := range resp.Volumes {
+			a.row(v.Name, v.Snapshot, v.Depth, byteCount(v.StoredBytes), byteCount(v.DirtyBytes), styled{red, v.Error})
+			err = a.object(v, nil)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	volumeGroup.AddCommand(cmd)
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+)
+
+func init() {
+	req := &api.PrepareQemuRequest{}
+	cmd := &cobra.Command{
+		Use:   "qemu NAME -- PROGRAM [ARGUMENT]...",
+		Short: "Run QEMU on a volume, and resume the VM that is saved in it",
+		Long: `This command becomes QEMU. It adds the arguments for the VM's memory, for a monitor
+through which checkpoints reach the VM, and for its saved state. If the volume has no
+state, the VM boots.
+
+Describe the machine with the same arguments each time, but leave out -m. The volume's
+memory file sets the size. docs/qemu.md is the guide.`,
+		Example: `  DIR=$(tidemark volume open vm1 python:latest)
+  tidemark volume qemu vm1 -- qemu-system-x86_64 -M microvm -nodefaults -nographic \
+    -kernel vmlinux -drive id=disk,if=none,format=raw,file=$DIR/disk -device virtio-blk-device,drive=disk`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	cmd.Flags().BoolVar(&req.Force, "force", false, "resume the VM even if another release of QEMU, or another CPU, has saved it")
+	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+		program, err := exec.LookPath(args[1])
+		if err != nil {
+			return err
+		}
+		req.Name = args[0]
+		req.Version, err = vmm.RememberedQEMUVersion(ctx, program)
+		if err != nil {
+			return err
+		}
+		resp, err := a.PrepareQemu(ctx, req)
+		if err != nil {
+			return err
+		}
+		launch := vmm.Launch{Memory: resp.Memory, MemorySize: resp.MemoryBytes, QMP: resp.Socket, State: resp.State}
+		return launch.Exec(program, args[2:])
+	})
+	volumeGroup.AddCommand(cmd)
+}

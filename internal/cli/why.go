@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() {
+	var limit int32
+	cmd := &cobra.Command{
+		Use:   "why LAYER",
+		Short: "Say what keeps a layer, or when and why it was deleted",
+		Long: `Why names the snapshots and holds that keep a layer, on it or on any descendant.
+A template can have millions, so it stops at --limit, and says so.`,
+		Example: `  tidemark why $LAYER
+  tidemark why $LAYER --json | jq -r '.holders[].host'`,
+		Args: cobra.ExactArgs(1),
+	}
+	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+		tree, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Layer: args[0], Limit: limit})
+		if err != nil {
+			return err
+		}
+		switch d := tree.Relatives[0].Deletion; {
+		case d == nil:
+			r.printReferences(tree)
+		case tree.Relatives[0].Layer.State == api.LayerState_LAYER_STATE_CONDEMNED:
+			r.row(fmt.Sprintf("%s is condemned, and waits for the store to delete it: %s.", d.Id, d.Why))
+		case d.UnixMs == 0:
+			r.row(fmt.Sprintf("%s was deleted: %s.", d.Id, d.Why))
+		default:
+			r.row(fmt.Sprintf("%s was deleted at %s: %s.", d.Id, timeOf(d.UnixMs), d.Why))
+		}
+		return r.object(tree, nil)
+	})
+	cmd.Flags().Int32Var(&limit, "limit", 1000, "about how many layers, snapshots and holds to look at")
+	root.AddCommand(cmd)
+}
+
+func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
+	hosts := map[string]string{}
+	for _, h := range tree.Holders {
+		state, _ := holderState(h)
+		hosts[h.Id] = fmt.Sprintf("host %s, %s, %s", h.Host, h.Id, state)
+	}
+	var rows [][]any
+	for _, relative := range tree.Relatives {
+		for _, s := range relative.Snapshots {
+			rows = append(rows, []any{"snapshot", s.Id, s.Head, fmt.Sprintf("namespace %s, %s", s.Namespace, timeOf(s.CreatedUnixMs))})
+		}
+		for _, h := range relative.Holds {
+			rows = append(rows, []any{"hold", h.Id, h.Layer, hosts[h.Holder]})
+		}
+	}
+	if len(rows) > 0 {
+		r.heading("KEPT BY", "ID", "ON LAYER", "DETAILS")
+	}
+	for _, row := range rows {
+		r.row(row...)
+	}
+	if slices.ContainsFunc(tree.Relatives, (*api.Relative).GetMore) {
+		r.row(fmt.Sprintf("There is more: this is from only %s of its family.", english.Plural(len(tree.Relatives), "layer", "")))
+	} else if len(rows) == 0 {
+		waits := "It waits for the collector"
+		if n := len(tree.Relatives) - 1; n > 0 {
+			waits += ", behind " + english.Plural(n, "descendant", "")
+		}
+		r.row(fmt.Sprintf("No snapshot or hold keeps %s. %s; see tidemark status.", tree.Layer, waits))
+	}
+}

@@ -1,0 +1,173 @@
+package collector
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/synthetic"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A denying store lists many objects, and says that no layer's is as it was declared.
+type denying struct {
+	strewn
+}
+
+func (*denying) Present(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = false
+	}
+	return verdicts, nil
+}
+
+// The listing has the layer, so only a question about it finds the loss. The objects
+// of the lost commits are many, and recovering must not wait for questions about them.
+func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	layers, _ := view.Layers(0, 1)
+	layers[0].Synthetic = false
+	bucket := &denying{}
+	for serial := range uint64(5000) {
+		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
+	}
+	c.Store = bucket
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
+		recovery.EnterEra(tx, 1)
+		catalogtest.Own(tx)
+	}))
+	reconcileOnce(t, c, func() {})
+	look := &lookForLayers{Collector: c, unasked: layers, inPage: true}
+	for range 2 {
+		_, err := look.step(t.Context())
+		must(t, err)
+	}
+	state := view.State()
+	if bucket.asked != 0 || !state.Recovery.Scanned() || state.Losses.Missing != 1 || state.Recovery.Layers != 0 {
+		t.Errorf("after %d questions about other objects, the state is %+v", bucket.asked, state)
+	}
+}
+
+// A strewn store has only objects that no row knows, and counts the questions about them.
+type strewn struct {
+	littered
+	serials []uint64
+	asked   int
+}
+
+func (s *strewn) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	for _, serial := range s.serials {
+		if from[0].HashPrefix == 0 && serial > from[0].After.Serial {
+			pages[0].Listed = append(pages[0].Listed, store.Listed{ID: ids.Layer{Serial: serial}, Size: 10})
+		}
+	}
+	return pages
+}
+
+func (s *strewn) Exists(context.Context, ids.Layer) (bool, error) {
+	s.asked++
+	return true, nil
+}
+
+func reconcileOnce(t *testing.T, c *Collector, afterStep func()) {
+	for r := (&reconcile{Collector: c}); ; {
+		_, err := r.step(t.Context())
+		must(t, err)
+		afterStep()
+		if r.bucketScan == nil {
+			return
+		}
+	}
+}
+
+// A restore leaves as many as were written since the backup. A step that asks
+// about all would run out of time, and begin again, for ever.
+func TestManyUnknownObjectsDoNotHoldUpAStep(t *testing.T) {
+	const objects = 5000
+	c := withGarbage(t, nil)
+	bucket := &strewn{}
+	c.Store = bucket
+	for serial := range uint64(objects) {
+		bucket.serials = append(bucket.serials, serial+1)
+	}
+	for range 2 { // the second pass need not ask again
+		before := bucket.asked
+		reconcileOnce(t, c, func() {
+			if bucket.asked-before > 200 {
+				t.Fatalf("one step made %d requests in a row", bucket.asked-before)
+			}
+			before = bucket.asked
+		})
+	}
+	if losses := c.Arbiter.Committed().State().Losses; bucket.asked != objects || losses.Unaccounted != objects {
+		t.Errorf("after %d requests, the losses are %+v", bucket.asked, losses)
+	}
+}
+
+// The objects are from an earlier block, from the rest of the block that this history
+// was using when it was copied, and from a block that it has not come to.
+func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	state := view.State()
+	bucket := &strewn{serials: []uint64{7, state.NextSerial(), schema.FirstSerial(9) + 1}}
+	c.Store = bucket
+	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
+	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed) }
+	reconcileOnce(t, c, func() {})
+	shown, err := c.Status(t.Context())
+	must(t, err)
+	if l := shown.Losses; l.UnaccountedObjects != 3 || l.UnaccountedBytes != 30 || len(shown.Problems) != 1 || doomed() != 0 {
+		t.Fatalf("%d are doomed, and the status is %v", doomed(), shown)
+	}
+
+	bucket.serials = append(bucket.serials, schema.FirstSerial(9)+2) // nobody was shown this one
+	reconcileOnce(t, c, func() {})
+	req := &api.AcceptLossRequest{FoundBefore: shown.Losses.FoundBefore}
+	for more := true; more; more = len(req.From) > 0 {
+		reply, err := c.AcceptLoss(t.Context(), req)
+		must(t, err)
+		req.From = reply.Next
+	}
+	if losses := view.State().Losses; losses.Unaccounted != 1 || doomed() != 3 {
+		t.Errorf("%d are doomed, and the losses are %+v", doomed(), losses)
+	}
+}
+
+func TestALateUploadIsFoundWithoutListingTheOlderLayers(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	var serials []uint64
+	for range 3 { // an hour apart
+		must(t, c.do(t.Context(), func(tx *catalog.Tx) {
+			tx.AgeRecent(0)
+			serial, _ := synthetic.Load(tx, catalog.Request{Token: ids.NewToken()}, ids.Layer{}, make([]synthetic.Layer, 1), catalog.LinkAnswer{})
+			serials = append(serials, serial)
+			tx.Propose([]uint64{serial})
+		}))
+	}
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(schema.From(0), 100)) }))
+	doomed := func() []catalog.Doomed { return view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed }
+	gone := doomed()
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Confirm(gone) }))
+
+	c.Store = &strewn{serials: serials}
+	for r := (&reconcileRecent{Collector: c}); ; {
+		_, err := r.step(t.Context())
+		must(t, err)
+		if r.bucketScan == nil {
+			break
+		}
+	}
+	if orphans := doomed(); len(orphans) != 2 || orphans[0].Layer().Serial != serials[1] {
+		t.Errorf("the uploads of %v landed late, and the strays are %v", serials, orphans)
+	}
+}

@@ -1,0 +1,240 @@
+// Package cluster makes the decisions about replicas: when one may start,
+// where they live and which of them leads. Each is a function of a View, with
+// no I/O and no clock. Package gossip supplies the views, and
+// docs/replication.md explains the rules.
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Position is the end of a log.
+type Position struct {
+	Term, Index uint64
+}
+
+// Before reports whether q is the more advanced log, as Raft's elections do.
+func (p Position) Before(q Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+}
+
+// Members is a shard's list of replicas, from replica ID to node URL. Its maps
+// are never changed once it is shared.
+type Members struct {
+	// Forced is how many forced starts came before the list.
+	Forced uint64 `json:",omitempty"`
+	// Version is the log index of the last change. It is 0 in a bootstrap configuration, which
+	// is the list that a shard is to be founded with.
+	Version uint64
+	// Term is that of the change's entry, or 0 if the list was read from a snapshot.
+	Term     uint64 `json:",omitempty"`
+	Voters   map[uint64]string
+	Learners map[uint64]string `json:",omitempty"`
+}
+
+// Founding replicas have the IDs 1, 2, 3 and so on, below firstJoiner.
+const firstJoiner = 100
+
+// BootstrapConfig returns the list that founds a shard on these nodes.
+func BootstrapConfig(urls []string) Members {
+	m := Members{Voters: map[uint64]string{}}
+	for i, url := range urls {
+		m.Voters[uint64(i+1)] = url
+	}
+	return m
+}
+
+// Joined reports whether a replica was added after its shard was founded.
+func Joined(id uint64) bool { return id >= firstJoiner }
+
+// NextID returns an ID that no replica of the shard has ever had.
+func (m Members) NextID() uint64 { return m.Forced<<32 + firstJoiner + m.Version }
+
+// Removed reports whether a replica left the shard in this list or before it.
+func (m Members) Removed(id uint64) bool {
+	return id < m.NextID() && m.Voters[id] == "" && m.Learners[id] == ""
+}
+
+// Supersedes reports whether m is a later list than old.
+func (m Members) Supersedes(old Members) bool {
+	if len(old.Voters) == 0 {
+		return len(m.Voters) > 0
+	}
+	return old.Rank().Before(m.Rank())
+}
+
+// At returns the ID of a node's replica, or 0.
+func (m Members) At(url string) uint64 {
+	for _, list := range []map[uint64]string{m.Voters, m.Learners} {
+		for id, at := range list {
+			if at == url {
+				return id
+			}
+		}
+	}
+	return 0
+}
+
+// FirstToStand returns the voter that tries first to take a silent leader's place, or 0.
+// The choice goes round with the shard's number, so that one node does not win every election.
+func (m Members) FirstToStand(shard ids.Shard, leader uint64) uint64 {
+	others := slices.DeleteFunc(sortedKeys(m.Voters), func(id uint64) bool { return id == leader })
+	if len(others) == 0 {
+		return 0
+	}
+	slices.SortFunc(others, func(a, b uint64) int { return cmp.Compare(m.Voters[a], m.Voters[b]) })
+	return others[int(shard)%len(others)]
+}
+
+func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
+
+// A State is what a replica is doing.
+type State string
+
+// Only a running replica votes, acknowledges or answers.
+const (
+	Opening State = "opening" // it does not know yet what its disk holds
+	Waiting State = "waiting" // at the start gate
+	Damaged State = "damaged" // at the start gate, and its data cannot be used
+	Running State = "running"
+)
+
+// A Replica is what a node says about one of its replicas.
+type Replica struct {
+	ID    uint64
+	State State
+	Why   string `json:",omitempty"` // it does not run
+	// Stopped is for how long it has not run while its shard had a leader, added up
+	// since it was last ready. It is 0 while it runs, unless its disk hangs.
+	Stopped time.Duration `json:",omitempty"`
+
+	Term    uint64
+	Log     Position
+	Commit  uint64 // the highest index that it knows to be committed
+	Version uint64 // of the last member list that it knows to be committed
+	// Promoting is the node that gets a vote if the rest of its log commits.
+	Promoting string `json:",omitempty"`
+	// Learner says that by its own log it has no vote, and so may not stand.
+	Learner bool `json:",omitempty"`
+	// Heard is the version of a list that its node knew before the rest of this
+	// was read. It has sent nothing since to a replica which that list removed.
+	Heard uint64
+	// BelowFloor says that its log has not reached the floor of its pass.
+	BelowFloor bool `json:",omitempty"`
+	// Refill is its floor when it last started with a log that had been emptied and
+	// had not caught up since, or zero. Unlike BelowFloor, this outlasts a restart.
+	// It is beyond every log while the replica does not know how many writes it has lost.
+	Refill Position `json:",omitzero"`
+	// Marked says that it is at the gate, and that its mark shows it to have forgotten nothing.
+	Marked bool `json:",omitempty"`
+
+	Leads bool `json:",omitempty"`
+	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
+	// WarmedUp says that it has led for long enough to have warmed up.
+	WarmedUp bool `json:"Settled,omitempty"`
+	// Tenured says that it has led for its Tenure.
+	Tenured bool `json:",omitempty"`
+	// Load is how many bytes a second the shard has lately committed.
+	Load   int `json:",omitempty"`
+	Digest Digest
+}
+
+// A Digest is the checksum of one range of rows at one log index.
+type Digest struct {
+	Index, Sum uint64
+}
+
+// A Report is what a node says about itself.
+type Report struct {
+	URL              string
+	Zone             string  `json:",omitempty"`
+	Shards, Replicas int     // from its configuration
+	Full             bool    `json:",omitempty"` // its disk is
+	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
+	Fitness          Fitness `json:",omitzero"`
+	Speed            Speed   `json:",omitzero"`
+	Failing          bool    `json:",omitempty"` // one of its replicas was lately stopped for replace_after
+	Hosted           map[ids.Shard]Replica
+	// Members has the latest committed list that it has heard of, for every shard.
+	Members map[ids.Shard]Members
+	// OutdatedMarks names the marks of other nodes that have since run without them.
+	OutdatedMarks []string `json:",omitempty"`
+}
+
+// A Node is what is known of one node.
+type Node struct {
+	Report
+	NodeState NodeState
+	Asked     time.Time     // when Report was asked for; zero if there is none
+	Live      bool          // it answered the last time that it was asked
+	Silent    time.Duration // how long it has failed to; 0 until it first fails
+}
+
+// A View is one node's knowledge of the cluster, itself included.
+type View struct {
+	Nodes   map[string]Node
+	Members map[ids.Shard]Members
+}
+
+// replica returns what a live node says about the replica with this ID. It is
+// the zero value if the node is silent, or has nothing of that replica.
+func (v View) replica(shard ids.Shard, id uint64, url string) Replica {
+	if node := v.Nodes[url]; node.Live && node.Hosted[shard].ID == id {
+		return node.Hosted[shard]
+	}
+	return Replica{}
+}
+
+// Leader returns the live node that leads a shard in the highest term, or "".
+func (v View) Leader(shard ids.Shard) (url string, term uint64) {
+	for at, node := range v.Nodes {
+		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Forced(r.Term) >= v.Members[shard].Forced {
+			url, term = at, r.Term
+		}
+	}
+	return url, term
+}
+
+// Leading is Leader for all the shards that have one.
+func (v View) Leading() map[ids.Shard]string {
+	leaders := make(map[ids.Shard]string, len(v.Members))
+	terms := make(map[ids.Shard]uint64, len(v.Members))
+	for url, node := range v.Nodes {
+		for shard, r := range node.Hosted {
+			members, listed := v.Members[shard]
+			if listed && node.Live && r.Leads && r.Term > terms[shard] && Forced(r.Term) >= members.Forced {
+				leaders[shard] = url
+				terms[shard] = r.Term
+			}
+		}
+	}
+	return leaders
+}
+
+// wantedReplicas also counts the last word of a node that may be back soon. In
+// a rolling raise, its restart would otherwise make every shard shed voters. It
+// is unsure if such a node has been silent ever since this one started.
+func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int, unsure bool) {
+	for _, node := range v.Nodes {
+		if node.Silent < replaceAfter {
+			replicas, unsure = max(replicas, node.Replicas), unsure || node.Replicas == 0
+		}
+	}
+	return replicas, unsure
+}
+
+// Wanted returns the highest numbers of shards and replicas that any node is
+// configured with, so that a rolling change takes effect once.
+func (v View) Wanted() (shards, replicas int) {
+	for _, node := range v.Nodes {
+		if node.Live {
+			shards, replicas = max(shards, node.Shards), max(replicas, node.Replicas)
+		}
+	}
+	return shards, replicas
+}

@@ -1,0 +1,174 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Pass lets a replica through the start gate. A disk cannot tell that it is
+// old, so a replica may have forgotten votes and acknowledgements. The pass
+// stands in for both.
+type Pass struct {
+	// Term is at least as high as any in which a forgotten vote can still
+	// count. The replica records a vote for itself in it.
+	Term uint64
+	// Floor is the end of a log that has every write that the replica may have
+	// acknowledged. It helps no candidate with less, not even itself.
+	Floor Position
+}
+
+// ErrBlank means that no voter of a shard has a log.
+var ErrBlank = errors.New("no replica has a usable log")
+
+// Quorate reports whether a shard has a leader and enough running voters to
+// commit, and so to vouch for a replica that wants to start.
+func (v View) Quorate(shard ids.Shard) bool {
+	leader, _ := v.Leader(shard)
+	return leader != "" && v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running })
+}
+
+// majority reports whether more than half of a shard's voters count.
+func (v View) majority(shard ids.Shard, counts func(Node, Replica) bool) bool {
+	voters := v.Members[shard].Voters
+	counted := 0
+	for id, url := range voters {
+		if counts(v.Nodes[url], v.replica(shard, id, url)) {
+			counted++
+		}
+	}
+	return counted > len(voters)/2
+}
+
+// PollVoters returns a pass once every voter has said what it holds, or else why
+// to wait. Only what was asked for since the replica stopped counts.
+func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
+	for _, url := range sortedKeys(v.Nodes) {
+		// Any node may know that our member list is outdated.
+		if node := v.Nodes[url]; !node.Live && node.Silent == 0 {
+			return Pass{}, fmt.Errorf("asking %s", url)
+		}
+	}
+	if absent := v.absent(shard, since); len(absent) > 0 {
+		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes", strings.Join(absent, " and "))
+	}
+	// A removed replica is not asked, but may still count a forgotten vote or
+	// acknowledgement. It must get no more of them.
+	members := v.Members[shard]
+	for _, id := range sortedKeys(members.Voters) {
+		if r := v.replica(shard, id, members.Voters[id]); r.ID != 0 && r.Heard != members.Version {
+			return Pass{}, fmt.Errorf("waiting for %s to hear the latest member list", members.Voters[id])
+		}
+	}
+	// A floor that only a learner reaches would leave nobody to elect.
+	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
+	if best.Log.Index == 0 {
+		return Pass{}, ErrBlank
+	}
+	if committed := v.committed(shard); best.Log.Index < committed || Forced(best.Log.Term) < members.Forced {
+		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d", committed, best.Log.Index)
+	}
+	return Pass{Term: v.highestTerm(shard) + 1, Floor: best.Log}, nil
+}
+
+// absent returns the voters, on both sides of a change in flight, that have
+// not said what they hold.
+func (v View) absent(shard ids.Shard, since time.Time) []string {
+	members := v.Members[shard]
+	needed := map[string]bool{}
+	for id, url := range members.Voters {
+		needed[url] = true
+		if r := v.replica(shard, id, url); r.Promoting != "" && r.Version == members.Version {
+			needed[r.Promoting] = true
+		}
+	}
+	return slices.DeleteFunc(sortedKeys(needed), func(url string) bool {
+		node := v.Nodes[url]
+		return node.Live && !node.Asked.Before(since) && node.Hosted[shard].State != Opening
+	})
+}
+
+// best returns the voter with the most advanced usable log, of those that are fit.
+func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Replica) {
+	voters := v.Members[shard].Voters
+	for _, id := range sortedKeys(voters) {
+		if r := v.replica(shard, id, voters[id]); r.State != Damaged && fit(r) && best.Log.Before(r.Log) {
+			url, best = voters[id], r
+		}
+	}
+	return url, best
+}
+
+// committed returns the highest index that is known to have been committed.
+func (v View) committed(shard ids.Shard) uint64 {
+	index := v.Members[shard].Version
+	for id, url := range v.Members[shard].Voters {
+		index = max(index, v.replica(shard, id, url).Commit)
+	}
+	return index
+}
+
+func (v View) highestTerm(shard ids.Shard) uint64 {
+	term := v.Members[shard].Forced << forcedShift
+	for _, node := range v.Nodes {
+		term = max(term, node.Hosted[shard].Term)
+	}
+	return term
+}
+
+// Bootstrapped reports whether a shard's list is still its first, and all its
+// voters agree on it. Whoever founds it then writes the same first entries.
+func (v View) Bootstrapped(shard ids.Shard) bool {
+	members := v.Members[shard]
+	for _, url := range members.Voters {
+		if !maps.Equal(v.Nodes[url].Members[shard].Voters, members.Voters) {
+			return false
+		}
+	}
+	return members.Forced == 0 && members.Version <= uint64(len(members.Voters))
+}
+
+// An Override is a way to start a shard without waiting for all its voters.
+type Override struct {
+	Shard ids.Shard
+	// Survivor is the node with the best log in reach, which becomes the truth.
+	// It is empty if there is none.
+	Survivor string
+	Log      Position
+	// Committed is the highest index known to have been committed. If it is
+	// beyond Log, the loss is certain.
+	Committed uint64
+	Drop      []string // the nodes whose replicas are given up
+	Term      uint64   // the first after the forced start
+}
+
+// Override returns how a shard could be forced to start, unless it has a
+// leader or will start by itself.
+func (v View) Override(shard ids.Shard) (Override, bool) {
+	leader, _ := v.Leader(shard)
+	if _, err := v.PollVoters(shard, time.Time{}); err == nil || leader != "" {
+		return Override{}, false
+	}
+	survivor, best := v.best(shard, func(Replica) bool { return true })
+	o := Override{
+		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
+		Drop: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
+	}
+	members := v.Members[shard]
+	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
+		for _, url := range list {
+			// Rows from beyond the survivor's log are of a history that ends here.
+			if node := v.Nodes[url]; url != survivor && (!node.Live || node.Hosted[shard].Commit > best.Log.Index) {
+				o.Drop = append(o.Drop, url)
+			}
+		}
+	}
+	slices.Sort(o.Drop)
+	o.Drop = slices.Compact(o.Drop)
+	return o, true
+}

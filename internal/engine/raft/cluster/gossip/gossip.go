@@ -1,0 +1,434 @@
+// Package gossip keeps a node's view of the cluster. Each node holds a request
+// open at every other, which is answered as soon as something changes there.
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Path is where a node serves its report.
+const Path = "/cluster/report"
+
+const (
+	// A node that shares a shard with the caller reports this often even if nothing changed.
+	refresh = 500 * time.Millisecond
+	// Of the others, the caller needs only the news at once. It asks them for the rest so seldom
+	// that they send ten reports a second between them, however large the cluster is.
+	refreshPerPeer = 100 * time.Millisecond
+	longestRefresh = 10 * time.Second
+
+	timeout      = 1500 * time.Millisecond // a node that takes this much longer is silent
+	rest         = 20 * time.Millisecond   // between two requests, so that changes come in bunches
+	pausePerPeer = 2 * time.Millisecond    // likewise, after news in a large cluster
+	maxInterval  = 200 * time.Millisecond  // likewise, when they fail
+)
+
+// One report in rosterEvery has the roster although it has not changed.
+const rosterEvery = 64
+
+// Options configure Peers.
+type Options struct {
+	Self  Caller
+	Seeds []string // are asked for ever, unless they are removed
+	File  string   // keeps what was heard across restarts
+	// ForgetAfter is how long a silent node that has no replicas stays known.
+	ForgetAfter time.Duration
+	// Report describes this node, all but its URL and Members.
+	Report func() cluster.Report
+	Log    *slog.Logger
+}
+
+// Peers is what one node knows of all the others.
+type Peers struct {
+	opts    Options
+	leaders atomic.Pointer[map[ids.Shard]string]
+	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // members, for readers that take no lock
+	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
+
+	mu      sync.Mutex
+	peers   map[string]*peer
+	members map[ids.Shard]cluster.Members // replaced, never changed
+	orders  map[string]cluster.Order      // likewise
+	serial  uint64                        // names the state of our own report
+	roster  uint64                        // names the state of members, and of which peers are live
+	news    chan struct{}                 // closed when serial changes
+	changed chan struct{}                 // closed when the view does
+	ended   chan struct{}                 // closed when Run ends
+}
+
+type peer struct {
+	node        cluster.Node
+	orders      map[string]cluster.Order // that it last said it has
+	silentSince time.Time
+	forgetAt    time.Time // if it stays silent, and has no replicas
+	watched     bool
+}
+
+// A message is a report on its way.
+type message struct {
+	cluster.Report
+	Serial uint64
+	// Roster names the state of Live and Members. They are most of a message in a large
+	// cluster and seldom change, so they are left out for a caller that has them.
+	Roster uint64
+	Live   []string `json:",omitempty"`
+	// Missed has the silent nodes, and how much longer each stays known. A new
+	// node would else never hear of one that a forced start took off the lists.
+	Missed map[string]time.Duration `json:",omitempty"`
+	Orders map[string]cluster.Order `json:",omitempty"`
+}
+
+// Open recalls what the node knew when it last ran.
+func Open(opts Options) (*Peers, error) {
+	p := &Peers{
+		opts: opts, peers: map[string]*peer{}, members: map[ids.Shard]cluster.Members{},
+		orders: map[string]cluster.Order{},
+		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}), ended: make(chan struct{}),
+	}
+	p.leaders.Store(new(map[ids.Shard]string))
+	p.lists.Store(new(p.members))
+	p.meet(opts.Seeds...)
+	return p, p.recall()
+}
+
+// Run watches the other nodes until ctx ends.
+func (p *Peers) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer close(p.ended)
+	watchers.Go(func() { p.remember(ctx) })
+	for ctx.Err() == nil {
+		changed := p.Changed()
+		p.mu.Lock()
+		for url, peer := range p.peers {
+			if !peer.watched {
+				peer.watched = true
+				watchers.Go(func() { p.watch(ctx, url) })
+			}
+		}
+		p.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Changed returns a channel that is closed when the view next changes in more
+// than the replicas' progress.
+func (p *Peers) Changed() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.changed
+}
+
+func signal(c *chan struct{}) {
+	close(*c)
+	*c = make(chan struct{})
+}
+
+// Announce tells the others at once that this node's report has changed.
+func (p *Peers) Announce() {
+	p.mu.Lock()
+	p.announce()
+	p.mu.Unlock()
+	p.hint()
+}
+
+func (p *Peers) announce() {
+	p.serial++
+	signal(&p.news)
+	signal(&p.changed)
+}
+
+// Learn takes note of a committed member list, or of a bootstrap configuration.
+func (p *Peers) Learn(shard ids.Shard, members cluster.Members) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.learn(shard, members)
+}
+
+func (p *Peers) learn(shard ids.Shard, members cluster.Members) {
+	if members.Supersedes(p.members[shard]) {
+		p.members = maps.Clone(p.members)
+		p.members[shard] = members
+		p.lists.Store(new(p.members))
+		p.roster++
+		p.meet(slices.Collect(maps.Values(members.Voters))...)
+		p.meet(slices.Collect(maps.Values(members.Learners))...)
+		p.announce()
+	}
+}
+
+func (p *Peers) meet(urls ...string) {
+	for _, url := range urls {
+		if url != "" && url != p.opts.Self.URL && p.peers[url] == nil {
+			p.peers[url] = new(peer)
+			signal(&p.changed)
+		}
+	}
+}
+
+// Members returns the latest list of every shard. The caller must not change it.
+// It takes no lock, because every Raft message asks.
+func (p *Peers) Members() map[ids.Shard]cluster.Members { return *p.lists.Load() }
+
+// Removed returns the nodes that have been ordered removed.
+func (p *Peers) Removed() map[string]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	removed := map[string]bool{}
+	for url, order := range p.orders {
+		removed[url] = order.NodeState == cluster.Removed
+	}
+	return removed
+}
+
+// URLs returns the known nodes, this one included, in order.
+func (p *Peers) URLs() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	urls := append(slices.Collect(maps.Keys(p.peers)), p.opts.Self.URL)
+	slices.Sort(urls)
+	return urls
+}
+
+// View returns what is known now.
+func (p *Peers) View() cluster.View {
+	// The lists are read second, so that they are no older than the replicas.
+	now, own := time.Now(), p.opts.Report()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own.URL, own.Members = p.opts.Self.URL, p.members
+	nodes := map[string]cluster.Node{own.URL: {Report: own, NodeState: p.orders[own.URL].NodeState, Asked: now, Live: true}}
+	for url, peer := range p.peers {
+		node := peer.node
+		node.NodeState = p.orders[url].NodeState
+		if !peer.silentSince.IsZero() {
+			node.Silent = max(now.Sub(peer.silentSince), 1)
+		}
+		nodes[url] = node
+	}
+	return cluster.View{Nodes: nodes, Members: p.members}
+}
+
+// Poll returns a view in which every other node's report was asked for during the
+// call. A node that has not answered when ctx ends is not live in it.
+func (p *Peers) Poll(ctx context.Context) cluster.View {
+	view := p.View()
+	polled := maps.Clone(view.Nodes)
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for url, node := range view.Nodes {
+		if url == p.opts.Self.URL {
+			continue
+		}
+		calls.Go(func() {
+			var m message
+			node.Asked = time.Now()
+			err := p.opts.Self.Call(ctx, http.MethodGet, url+Path, &m)
+			node.Report = m.Report
+			node.Live = err == nil && m.URL == url
+			mu.Lock()
+			defer mu.Unlock()
+			polled[url] = node
+		})
+	}
+	calls.Wait()
+	view.Nodes = polled
+	return view
+}
+
+// Leader returns the node that probably leads a shard, or "". It takes no lock.
+func (p *Peers) Leader(shard ids.Shard) string { return (*p.leaders.Load())[shard] }
+
+func (p *Peers) hint() {
+	p.hinting.Lock()
+	defer p.hinting.Unlock()
+	leaders := p.View().Leading()
+	p.leaders.Store(&leaders)
+}
+
+// ServeHTTP answers with this node's report, once it is newer than the
+// caller's. Asking is also how a new node makes itself known.
+func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	p.mu.Lock()
+	p.meet(CallerOf(r).URL)
+	serial, news := p.serial, p.news
+	p.mu.Unlock()
+	if r.FormValue("after") == strconv.FormatUint(serial, 10) {
+		hold, _ := time.ParseDuration(r.FormValue("hold")) // the bounds take care of a bad one
+		select {
+		case <-news:
+		case <-time.After(min(max(hold, refresh), longestRefresh)):
+		case <-r.Context().Done():
+		case <-p.ended:
+		}
+	}
+	p.mu.Lock()
+	m := message{Serial: p.serial, Missed: map[string]time.Duration{}, Orders: p.orders}
+	for url, peer := range p.peers {
+		if left := time.Until(peer.forgetAt); left > 0 && p.orders[url].NodeState != cluster.Removed {
+			m.Missed[url] = left
+		}
+	}
+	p.mu.Unlock()
+	// The lists are read second, so that they are no older than the replicas.
+	m.Report = p.opts.Report()
+	m.URL = p.opts.Self.URL
+	p.mu.Lock()
+	m.Roster = p.roster
+	if r.FormValue("roster") != strconv.FormatUint(p.roster, 10) {
+		m.Members = p.members
+		m.Live = []string{m.URL}
+		for url, peer := range p.peers {
+			if peer.node.Live {
+				m.Live = append(m.Live, url)
+			}
+		}
+	}
+	p.mu.Unlock()
+	Answer(w, m, nil)
+}
+
+func (p *Peers) watch(ctx context.Context, url string) {
+	var last message
+	for pause := rest; ; {
+		// Two nodes that have forgotten each other meet again through a third one's roster.
+		if rand.N(rosterEvery) == 0 {
+			last.Roster = 0
+		}
+		var m message
+		asked := time.Now()
+		// One that has not answered yet does so at once.
+		hold := refresh
+		if last.URL != "" {
+			hold = p.refreshOf(last.Hosted)
+		}
+		call, cancel := context.WithTimeout(ctx, hold+timeout)
+		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial, "&roster=", last.Roster, "&hold=", hold.Milliseconds(), "ms"), &m)
+		cancel()
+		if err == nil && m.URL != url {
+			err = fmt.Errorf("it calls itself %s", m.URL)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil:
+			// A leader's report changes without news if it hears of a higher term.
+			news := m.Serial != last.Serial || !maps.EqualFunc(m.Hosted, last.Hosted, sameLead)
+			p.heard(m, asked, news)
+			if news {
+				p.hint()
+			}
+			last, pause = m, p.pauseAfter(news)
+		case p.missed(url, err):
+			p.hint()
+			return
+		default:
+			if last.URL != "" {
+				p.hint()
+			}
+			last, pause = message{}, min(2*pause, maxInterval)
+		}
+		time.Sleep(pause)
+	}
+}
+
+// refreshOf returns how long a node with these replicas may hold a request while it has no news.
+func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
+	members := p.Members()
+	for shard := range hosted {
+		if members[shard].At(p.opts.Self.URL) != 0 {
+			return refresh
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(max(refresh, time.Duration(len(p.peers))*refreshPerPeer), longestRefresh)
+}
+
+// pauseAfter bounds the rate of requests while all nodes have news, as they do in an
+// overload. Sixty that each asked the others fifty times a second never got out of it.
+func (p *Peers) pauseAfter(news bool) time.Duration {
+	if !news {
+		return rest
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(rest, time.Duration(len(p.peers))*pausePerPeer)
+}
+
+func sameLead(a, b cluster.Replica) bool { return a.Leads == b.Leads && a.Term == b.Term }
+
+func (p *Peers) heard(m message, asked time.Time, news bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.peers[m.URL]
+	if !peer.node.Live {
+		p.opts.Log.Info("node is up", "node", m.URL)
+		p.roster++
+	}
+	report := m.Report
+	if len(m.Live) == 0 { // the roster was left out
+		report.Members = peer.node.Members
+	}
+	peer.node = cluster.Node{Report: report, Asked: asked, Live: true}
+	peer.silentSince, peer.forgetAt = time.Time{}, time.Time{}
+	for shard, members := range m.Members {
+		p.learn(shard, members)
+	}
+	peer.orders = m.Orders
+	p.obey(m.Orders)
+	p.meet(m.Live...)
+	for url, left := range m.Missed {
+		// It is forgotten no later than there, or two nodes could remind each other for ever.
+		if p.peers[url] == nil && url != "" && url != p.opts.Self.URL {
+			p.meet(url)
+			p.peers[url].forgetAt = asked.Add(left)
+		}
+	}
+	if news {
+		signal(&p.changed)
+	}
+}
+
+// missed notes a failed request, and reports whether the node was forgotten.
+func (p *Peers) missed(url string, err error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.peers[url]
+	if peer.silentSince.IsZero() {
+		p.opts.Log.Warn("node is silent", "node", url, "error", err)
+		peer.node.Live, peer.silentSince = false, time.Now()
+		p.roster++
+		signal(&p.changed)
+	}
+	if peer.forgetAt.IsZero() {
+		peer.forgetAt = peer.silentSince.Add(p.opts.ForgetAfter)
+	}
+	expected := time.Now().Before(peer.forgetAt) || slices.Contains(p.opts.Seeds, url)
+	if expected && p.orders[url].NodeState != cluster.Removed {
+		return false
+	}
+	for _, members := range p.members {
+		if members.At(url) != 0 {
+			return false
+		}
+	}
+	delete(p.peers, url)
+	return true
+}

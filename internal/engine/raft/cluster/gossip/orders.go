@@ -1,0 +1,60 @@
+package gossip
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+)
+
+// Order gives a node a node state, unless it has it. The clock lets the order outrank
+// one that has not been heard of here yet.
+func (p *Peers) Order(url string, nodeState cluster.NodeState) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if old := p.orders[url]; old.NodeState != nodeState {
+		p.obey(map[string]cluster.Order{url: {NodeState: nodeState, Serial: max(old.Serial+1, time.Now().UnixMilli())}})
+	}
+}
+
+// Spread reports whether the order for a node would outlive this one: another
+// that is to stay has it too. A node that is to stay does not wait for the silent.
+func (p *Peers) Spread(url string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	alone, staying := true, p.orders[p.opts.Self.URL].NodeState == cluster.InService
+	for other, peer := range p.peers {
+		if p.orders[other].NodeState != cluster.InService || staying && !peer.node.Live {
+			continue
+		}
+		if alone = false; peer.orders[url] == p.orders[url] {
+			return true
+		}
+	}
+	return alone
+}
+
+// NodeState returns a node's node state, even if the node has been forgotten.
+func (p *Peers) NodeState(url string) cluster.NodeState {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.orders[url].NodeState
+}
+
+func (p *Peers) obey(orders map[string]cluster.Order) {
+	for url, order := range orders {
+		if order.Supersedes(p.orders[url]) {
+			p.orders = maps.Clone(p.orders)
+			p.orders[url] = order
+			p.opts.Log.Info("a node has a new duty", "node", url, "duty", order.NodeState)
+			p.announce()
+		}
+	}
+}
+
+// allOrders returns a map that the caller must not change.
+func (p *Peers) allOrders() map[string]cluster.Order {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.orders
+}

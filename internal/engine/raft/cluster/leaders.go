@@ -1,0 +1,291 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// A shard with less Load than quietLoad, a few hundred references a second,
+	// counts as having that much. Nobody notices when its leader moves.
+	quietLoad = 64 << 10
+	// A busy node gives a shard only to one that will still have a margin-th less load.
+	margin = 6
+)
+
+// Leaders returns who should lead each shard that has a leader. It starts from
+// today's leaders and moves one only if it is unfit or to even out the load, so a
+// balanced cluster stays as it is. All the shards of an unfit node move at once.
+//
+// A new leader has nothing cached. So while any shard is busy, a node takes part in
+// one move for balance at a time, and in none until all its leaders have settled.
+func (v View) Leaders() map[ids.Shard]string {
+	s := v.seating()
+	for chain := s.relief(); len(chain) > 0; chain = s.relief() {
+		if s.busy {
+			// The rest of the chain waits until this move has made room for it.
+			for _, h := range chain {
+				s.warmingUp[s.leader[h.shard]] = true
+				s.warmingUp[h.to] = true
+			}
+			chain = chain[:1]
+		}
+		for _, h := range chain {
+			s.move(h) // this lowers the greatest of the loads that it changes, so the loop ends
+		}
+	}
+	return s.leader
+}
+
+// A seating is who leads what, and who else could.
+type seating struct {
+	weight map[ids.Shard]int
+	leader map[ids.Shard]string
+	fit    map[ids.Shard][]string
+	total  int  // of the weights
+	busy   bool // some shard is
+
+	led       map[string][]ids.Shard // the lightest first
+	load      loads
+	speed     map[string]Speed
+	warmingUp map[string]bool
+}
+
+// seating has today's leaders, but for those that must go.
+func (v View) seating() seating {
+	s := seating{
+		weight: map[ids.Shard]int{}, leader: v.Leading(), fit: map[ids.Shard][]string{},
+		led: map[string][]ids.Shard{}, load: loads{}, speed: map[string]Speed{}, warmingUp: map[string]bool{},
+	}
+	for url, node := range v.Nodes {
+		s.speed[url] = node.Speed
+	}
+	catchingUp := v.catchingUp()
+	var leaving []ids.Shard
+	for shard, url := range s.leader {
+		r := v.Nodes[url].Hosted[shard]
+		s.weight[shard] = max(r.Load, quietLoad)
+		s.total += s.weight[shard]
+		s.busy = s.busy || r.Load > quietLoad
+		s.warmingUp[url] = s.warmingUp[url] || !r.WarmedUp
+		s.seat(shard, url)
+		if v.MustHandOver(shard, url) {
+			leaving = append(leaving, shard)
+		} else if !catchingUp[shard] {
+			s.fit[shard] = v.fitToLead(shard)
+		}
+	}
+	if !s.busy {
+		clear(s.warmingUp)
+	}
+	// The heaviest has the first choice.
+	slices.SortFunc(leaving, func(a, b ids.Shard) int { return cmp.Or(cmp.Compare(s.weight[b], s.weight[a]), cmp.Compare(a, b)) })
+	for _, shard := range leaving {
+		transferTarget := slices.MinFunc(v.fitterThan(shard, s.leader[shard]), s.compareTransferTargets)
+		s.move(handover{shard, transferTarget})
+		s.warmingUp[transferTarget] = s.busy
+	}
+	return s
+}
+
+func (s seating) compareShards(a, b ids.Shard) int {
+	return cmp.Or(cmp.Compare(s.weight[a], s.weight[b]), cmp.Compare(a, b))
+}
+
+// compareTransferTargets prefers the least loaded node. One on probation counts as carrying half
+// the mean load more, so that it is spared, but not at the price of overloading another.
+func (s seating) compareTransferTargets(a, b string) int {
+	burden := func(url string) int {
+		if s.speed[url].OnProbation {
+			return s.load[url] + s.total/len(s.speed)/2
+		}
+		return s.load[url]
+	}
+	return cmp.Or(cmp.Compare(burden(a), burden(b)), cmp.Compare(a, b))
+}
+
+// CatchingUp reports whether a replica may be in a rebuild, which another leader
+// would have to begin again.
+func (v View) CatchingUp(shard ids.Shard) bool {
+	for url := range v.Nodes {
+		if v.lagsOn(url, shard) {
+			return true
+		}
+	}
+	return false
+}
+
+// catchingUp is CatchingUp for all shards at once.
+func (v View) catchingUp() map[ids.Shard]bool {
+	shards := map[ids.Shard]bool{}
+	for url, node := range v.Nodes {
+		for shard, r := range node.Hosted {
+			if !r.Ready && v.lagsOn(url, shard) {
+				shards[shard] = true
+			}
+		}
+	}
+	return shards
+}
+
+func (v View) lagsOn(url string, shard ids.Shard) bool {
+	node := v.Nodes[url]
+	r := node.Hosted[shard]
+	return node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID
+}
+
+// fittest returns the ready voters, but for one, that have lately been impaired the
+// least, and how much that is.
+func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
+	for id, url := range v.Members[shard].Voters {
+		if url == except || v.Nodes[url].Stopping || !v.replica(shard, id, url).Ready {
+			continue
+		}
+		recent := v.Fitness(url).Recent
+		if len(urls) == 0 || recent < impairment {
+			urls = []string{url}
+			impairment = recent
+		} else if recent == impairment {
+			urls = append(urls, url)
+		}
+	}
+	slices.Sort(urls)
+	return urls, impairment
+}
+
+// fitToLead returns the voters that may be given a shard for the sake of balance.
+func (v View) fitToLead(shard ids.Shard) []string {
+	urls, impairment := v.fittest(shard, "")
+	if impairment != Unimpaired {
+		return nil
+	}
+	return urls
+}
+
+// fitterThan returns the best of the voters that would do a better job than the leader.
+func (v View) fitterThan(shard ids.Shard, leader string) []string {
+	lasting := v.Fitness(leader).Lasting
+	if lasting == Unimpaired {
+		return nil
+	}
+	urls, impairment := v.fittest(shard, leader)
+	if impairment >= lasting {
+		return nil
+	}
+	if lasting > Slow {
+		return urls
+	}
+	node := v.Nodes[leader]
+	// A slow leader commits less, so its shards look less used than they are.
+	if r := node.Hosted[shard]; r.Load < IdleLoad/4 || !r.Tenured {
+		return nil
+	}
+	return slices.DeleteFunc(urls, func(url string) bool { return !v.Nodes[url].Speed.outpaces(node.Speed) })
+}
+
+// MustHandOver reports whether a shard's leader is unfit, and a voter is fitter.
+func (v View) MustHandOver(shard ids.Shard, leader string) bool {
+	return len(v.fitterThan(shard, leader)) > 0
+}
+
+type handover struct {
+	shard ids.Shard
+	to    string
+}
+
+func (s seating) move(h handover) {
+	from := s.leader[h.shard]
+	s.load[from] -= s.weight[h.shard]
+	s.led[from] = slices.DeleteFunc(s.led[from], func(shard ids.Shard) bool { return shard == h.shard })
+	s.seat(h.shard, h.to)
+}
+
+func (s seating) seat(shard ids.Shard, url string) {
+	s.leader[shard] = url
+	s.load[url] += s.weight[shard]
+	at, _ := slices.BinarySearchFunc(s.led[url], shard, s.compareShards)
+	s.led[url] = slices.Insert(s.led[url], at, shard)
+}
+
+// movable leaves out a node's heaviest shard if that is hot: it would be the
+// slowest to recover from a move, and the others can make room for it.
+func (s seating) movable(url string) []ids.Shard {
+	led := s.led[url]
+	if n := len(led); n > 0 && 2*s.weight[led[n-1]]*len(s.leader) > 3*s.total {
+		return led[:n-1]
+	}
+	return led
+}
+
+// relief returns handovers that help the busiest node that can be helped.
+func (s seating) relief() []handover {
+	for _, busy := range slices.Backward(slices.SortedFunc(maps.Keys(s.load), s.load.compare)) {
+		if s.warmingUp[busy] {
+			continue
+		}
+		if chain := s.chain(busy); len(chain) > 0 {
+			return chain
+		}
+	}
+	return nil
+}
+
+// mayRelieve reports whether a node may be given a shard to help a busier one. In a
+// quiet cluster any may, because that is how one on probation gets its share back.
+func (s seating) mayRelieve(url, busy string) bool {
+	return !s.busy || !s.warmingUp[url] && s.speed[url].mayRelieve(s.speed[busy])
+}
+
+// worthMoving reports whether evening out two nodes is worth a cold cache. In a busy
+// cluster it is only if callers wait for the one, or the other is nearly unused.
+func (s seating) worthMoving(from, to string) bool {
+	return !s.busy || s.speed[from].Delay > noticeableDelay || 2*s.load[to]*len(s.speed) < s.total
+}
+
+// chain looks for the shortest chain of handovers that leaves every other node on it with
+// clearly less than the first has now. It returns the last handover first, so that a
+// node has made room before it is given more.
+func (s seating) chain(busy string) (chain []handover) {
+	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led[busy]))/margin
+	via := map[string]ids.Shard{} // the shard that each node on a chain would take over
+	for queue := []string{busy}; len(queue) > 0; queue = queue[1:] {
+		from := queue[0]
+		for _, shard := range s.movable(from) {
+			if from != busy && s.load[from]+s.weight[via[from]]-s.weight[shard] >= limit {
+				continue
+			}
+			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {
+				if _, seen := via[url]; seen || url == busy || !s.mayRelieve(url, busy) {
+					continue
+				}
+				via[url], queue = shard, append(queue, url)
+				if s.load[url]+s.weight[shard] < limit && s.worthMoving(busy, url) {
+					for ; url != busy; url = s.leader[via[url]] {
+						chain = append(chain, handover{via[url], url})
+					}
+					return chain
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Successor returns the voter that a leader which must step down should hand
+// over to, or "".
+func (v View) Successor(shard ids.Shard, leader string) string {
+	if fit, _ := v.fittest(shard, leader); len(fit) > 0 {
+		return slices.MinFunc(fit, v.seating().compareTransferTargets)
+	}
+	var successor string
+	var best Position
+	for id, url := range v.Members[shard].Voters {
+		if r := v.replica(shard, id, url); url != leader && r.State == Running && !r.Log.Before(best) {
+			successor, best = url, r.Log
+		}
+	}
+	return successor
+}

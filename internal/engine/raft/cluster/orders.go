@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A NodeState is what an operator wants of a node.
+type NodeState string
+
+// A node with no orders is in service.
+const (
+	InService NodeState = ""
+	Draining  NodeState = "draining" // it gives up its replicas, and takes no more
+	Removed   NodeState = "removed"  // likewise, and it is forgotten once it is silent
+)
+
+// ErrRefused wraps the reason why an order is not taken.
+var ErrRefused = errors.New("the order is refused")
+
+// An Order gives a node its node state. Orders spread by gossip. They only steer
+// placement, so one that is late or lost costs moves and never a write.
+type Order struct {
+	NodeState NodeState `json:"Duty,omitempty"`
+	Serial    int64
+}
+
+// Supersedes reports whether o is the later order. Every node breaks a tie the same way.
+func (o Order) Supersedes(old Order) bool {
+	return cmp.Or(cmp.Compare(o.Serial, old.Serial), cmp.Compare(o.NodeState, old.NodeState)) > 0
+}
+
+func (v View) leaving(url string) bool { return v.Nodes[url].NodeState != InService }
+
+// ShardsOn returns the shards that have a replica on a node.
+func (v View) ShardsOn(url string) (shards []ids.Shard) {
+	for _, shard := range sortedKeys(v.Members) {
+		if v.Members[shard].At(url) != 0 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// MayLeave returns why a node's replicas would have nowhere to go, or nil.
+func (v View) MayLeave(url string) error {
+	_, replicas := v.Wanted()
+	staying := 0
+	for other, node := range v.Nodes {
+		if other != url && node.Live && !v.leaving(other) {
+			staying++
+		}
+	}
+	if need := min(replicas, fewestVoters); staying < need && len(v.ShardsOn(url)) > 0 {
+		return fmt.Errorf("%w: only %d other nodes are up and in service, and each shard needs %d; add a node first", ErrRefused, staying, need)
+	}
+	return nil
+}

@@ -1,0 +1,272 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// An Action is a kind of change to a member list.
+type Action string
+
+// A replica joins as a learner, which has no vote, and is promoted once it has
+// caught up.
+const (
+	Add     Action = "add"
+	Promote Action = "promote"
+	Remove  Action = "remove"
+)
+
+// A Change is one step from a member list to the next.
+type Change struct {
+	Action Action
+	ID     uint64
+	URL    string
+}
+
+// bootstrapConfigTimeout is how long new shards wait for a node that is late, so that
+// it gets its share of them.
+const bootstrapConfigTimeout = 10 * time.Second
+
+// fewestVoters is how many must be left for a voter to go with no replacement.
+const fewestVoters = 3
+
+// loads has what each node carries: its replicas, or the weight of those that lead.
+type loads map[string]int
+
+func (v View) loads() loads {
+	l := loads{}
+	for _, members := range v.Members {
+		for _, url := range members.Voters {
+			l[url]++
+		}
+		for _, url := range members.Learners {
+			l[url]++
+		}
+	}
+	return l
+}
+
+func (l loads) compare(a, b string) int { return cmp.Or(cmp.Compare(l[a], l[b]), cmp.Compare(a, b)) }
+
+// willing reports whether a node may be given more to do.
+func (v View) willing(url string) bool { return !v.Nodes[url].Full && !v.leaving(url) }
+
+// crowd counts those of some nodes that are in the same zone as url. A node
+// with no zone is in one of its own.
+func (v View) crowd(url string, among []string) (n int) {
+	for _, other := range among {
+		if zone := v.Nodes[url].Zone; other == url || zone != "" && v.Nodes[other].Zone == zone {
+			n++
+		}
+	}
+	return n
+}
+
+// compareHomes ranks two nodes as places for a replica among others: the emptier
+// zone first, and then the lighter load.
+func (v View) compareHomes(a, b string, among []string, l loads) int {
+	return cmp.Or(cmp.Compare(v.crowd(a, among), v.crowd(b, among)), cmp.Compare(l[a], l[b]))
+}
+
+// bestHome chooses a node for a replica beside others. A tie goes to the one with
+// the fewest shards in common. Fixed groups of three would leave all the work of
+// a dead node to two (journal/slow-machines.md).
+func (v View) bestHome(spares, others []string, l loads) string {
+	shared := map[string]int{}
+	for _, members := range v.Members {
+		for _, other := range others {
+			if members.At(other) != 0 {
+				for _, url := range members.Voters {
+					shared[url]++
+				}
+			}
+		}
+	}
+	return slices.MinFunc(spares, func(a, b string) int {
+		return cmp.Or(v.compareHomes(a, b, others, l), cmp.Compare(shared[a], shared[b]))
+	})
+}
+
+// spares returns the nodes that could take a replica.
+func (v View) spares(members Members) []string {
+	return slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
+		return !v.Nodes[url].Live || v.Nodes[url].Failing || !v.willing(url) || members.At(url) != 0
+	})
+}
+
+// NextBootstrapConfig places the first shard that is wanted and has no members yet.
+func (v View) NextBootstrapConfig() (ids.Shard, Members, bool) {
+	for _, node := range v.Nodes {
+		if !node.Live && node.Silent < bootstrapConfigTimeout {
+			return 0, Members{}, false
+		}
+	}
+	shards, replicas := v.Wanted()
+	for shard := range ids.Shard(shards) {
+		if _, ok := v.Members[shard]; !ok {
+			var urls []string
+			load := v.loads()
+			for spares := v.spares(Members{}); len(spares) > 0 && len(urls) < replicas; spares = v.spares(BootstrapConfig(urls)) {
+				urls = append(urls, v.bestHome(spares, urls, load))
+			}
+			return shard, BootstrapConfig(urls), len(urls) > 0
+		}
+	}
+	return 0, Members{}, false
+}
+
+// Changes returns the next change for each shard that needs one. Every leader
+// plans for all shards and carries out its own part, so that they do not all
+// pick the same spare node.
+func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
+	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter}
+	p.replicas, p.unsure = v.wantedReplicas(replaceAfter)
+	changes, calm := map[ids.Shard]Change{}, true
+	for _, shard := range sortedKeys(v.Members) {
+		if change, ok := p.repair(shard); ok {
+			changes[shard] = change
+		}
+		calm = calm && p.allReady(shard) && len(v.Members[shard].Learners) == 0
+	}
+	// A move for the sake of balance is never urgent, so there is one at a time.
+	if calm && len(changes) == 0 {
+		return p.bestMove()
+	}
+	return changes
+}
+
+type planner struct {
+	View
+	load         loads
+	replicas     int
+	unsure       bool // a node that has not been heard may want more
+	replaceAfter time.Duration
+}
+
+// down returns for how long a node's replica has been of no use, because the node
+// is silent or because the replica has stopped there.
+func (p planner) down(shard ids.Shard, url string) time.Duration {
+	return max(p.Nodes[url].Silent, p.replica(shard, p.Members[shard].At(url), url).Stopped)
+}
+
+// gone does not wait for a node that is to leave anyway.
+func (p planner) gone(shard ids.Shard, url string) bool {
+	down := p.down(shard, url)
+	return down >= p.replaceAfter || down > 0 && p.leaving(url)
+}
+
+func (p planner) allReady(shard ids.Shard) bool {
+	for id, url := range p.Members[shard].Voters {
+		if !p.replica(shard, id, url).Ready {
+			return false
+		}
+	}
+	return true
+}
+
+// surplus returns the voter that a shard can best do without.
+func (p planner) surplus(voters []string) string {
+	if leaving := slices.DeleteFunc(slices.Clone(voters), func(url string) bool { return !p.leaving(url) }); len(leaving) > 0 {
+		return slices.Min(leaving)
+	}
+	return slices.MaxFunc(voters, func(a, b string) int {
+		return cmp.Or(p.compareHomes(a, b, voters, p.load), cmp.Compare(a, b))
+	})
+}
+
+// bestMove begins the move that does most to spread a shard over zones, or else
+// closes the widest gap between two nodes' loads. It foresees which voter
+// shrink will then remove, so that no move is undone, and would rather that
+// this were not a leader.
+func (p planner) bestMove() (move map[ids.Shard]Change) {
+	best := []int{0, 1, 1}
+	least := math.MaxInt
+	for _, url := range p.spares(Members{}) {
+		least = min(least, p.load[url])
+	}
+	for _, shard := range sortedKeys(p.Members) {
+		members := p.Members[shard]
+		if p.wellPlaced(members, least) {
+			continue
+		}
+		for _, spare := range p.spares(members) {
+			voters := append(slices.Collect(maps.Values(members.Voters)), spare)
+			p.load[spare]++
+			victim := p.surplus(voters)
+			p.load[spare]--
+			gain := []int{p.crowd(victim, voters) - p.crowd(spare, voters), p.load[victim] - p.load[spare], 1}
+			if p.Nodes[victim].Hosted[shard].Leads {
+				gain[2] = 0
+			}
+			if slices.Compare(gain, best) > 0 {
+				best, move = gain, map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
+			}
+		}
+	}
+	return move
+}
+
+// wellPlaced reports whether no move could spread a shard better, given the least
+// load of any spare. It saves a balanced cluster from trying every move.
+func (p planner) wellPlaced(members Members, least int) bool {
+	voters := slices.Collect(maps.Values(members.Voters))
+	return !slices.ContainsFunc(voters, func(url string) bool { return p.crowd(url, voters) > 1 || p.load[url]-1 > least })
+}
+
+// repair returns the next step towards the wanted number of voters that work
+// and are to stay.
+func (p planner) repair(shard ids.Shard) (Change, bool) {
+	members := p.Members[shard]
+	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), func(url string) bool { return p.gone(shard, url) })
+	// An odd number of voters may be what that node asked for; an even one cannot.
+	tooMany := len(members.Voters) > p.replicas && (!p.unsure || len(members.Voters)%2 == 0)
+	// A lost voter only raises the majority, so it goes as soon as three others
+	// are left, even with no spare to take its place.
+	if tooMany || len(working) >= fewestVoters && len(working) < len(members.Voters) {
+		return p.shrink(shard)
+	}
+	for _, id := range sortedKeys(members.Learners) {
+		_, term := p.Leader(shard)
+		url := members.Learners[id]
+		// It may have kept up with an earlier leader, and need a rebuild from this one.
+		if r := p.replica(shard, id, url); r.Ready && r.Log.Term >= term && r.Version == members.Version && !p.leaving(url) {
+			return Change{Promote, id, url}, true
+		} else if p.gone(shard, url) || !p.willing(url) {
+			return Change{Remove, id, url}, true
+		}
+	}
+	staying := slices.DeleteFunc(working, p.leaving)
+	if len(staying) >= p.replicas || len(members.Learners) > 0 {
+		return Change{}, false
+	}
+	switch spares := p.spares(members); {
+	case len(spares) > 0:
+		spare := p.bestHome(spares, staying, p.load)
+		p.load[spare]++
+		return Change{Add, members.NextID(), spare}, true
+	case len(staying) >= fewestVoters && len(staying) < len(members.Voters):
+		return p.shrink(shard)
+	}
+	return Change{}, false
+}
+
+// shrink removes the voter that has been down longest, or else the surplus one.
+func (p planner) shrink(shard ids.Shard) (Change, bool) {
+	members := p.Members[shard]
+	victim := p.surplus(slices.Collect(maps.Values(members.Voters)))
+	for _, url := range members.Voters {
+		if p.down(shard, url) > p.down(shard, victim) {
+			victim = url
+		}
+	}
+	if p.down(shard, victim) == 0 && !p.allReady(shard) {
+		return Change{}, false
+	}
+	p.load[victim]--
+	return Change{Remove, members.At(victim), victim}, true
+}

@@ -1,0 +1,197 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// This file decides which nodes are slow. A node that leads nothing is measured all
+// the same, by how late it acknowledges what its leaders send. So it is not given
+// a shard to find out whether it has recovered (journal/slow-machines.md).
+const (
+	// Callers begin to notice a leader with this delay.
+	noticeableDelay = 5 * time.Millisecond
+	// A node is slow if its delay is over slowDelay, and slowFactor times the typical one.
+	slowDelay  = 10 * time.Millisecond
+	slowFactor = 3
+	// If even the typical delay is over slowDelay, the cluster may be overloaded, and
+	// moving shards would make that worse. It then takes strictFactor.
+	strictFactor = 10
+	// A node that is less than half over its limit must stay there for this long.
+	mildTimeout = 2 * time.Second
+	// A node is overloaded rather than slow, for up to longestExcuse, if its share of
+	// the load is overload times what it was in the last shareMemory observations.
+	overload      = 1.15
+	shareMemory   = 20
+	longestExcuse = time.Minute
+	// A node may be slow only while it leads. So one that was slow as a leader is on
+	// probation afterwards, and for twice as long whenever that happens again.
+	firstProbation   = 30 * time.Second
+	longestProbation = 16 * time.Minute
+	// No slow leader keeps a shard for longer than this because of its Tenure.
+	longestTenure = 20 * time.Second
+)
+
+// IdleLoad is the Load below which nobody waits for a shard, so that it is not measured.
+const IdleLoad = 4 << 10
+
+// Speed is what a node has measured, and what it concludes about itself.
+type Speed struct {
+	// Acks is how late each node acknowledges the entries that this one sends it.
+	Acks map[string]time.Duration `json:",omitempty"`
+	// Own is how much longer its commits take than its quickest follower does.
+	Own time.Duration `json:",omitempty"`
+
+	// Delay is what the node adds to a commit, by Own or by the others' Acks.
+	Delay       time.Duration `json:",omitempty"`
+	Slow        bool          `json:",omitempty"`
+	OnProbation bool          `json:",omitempty"`
+	// Stays says that the node keeps its shards even if it is slow, because an operator wants that.
+	Stays bool `json:",omitempty"`
+}
+
+// A SpeedHistory turns a node's regular measurements into its Speed. Its zero value is ready.
+type SpeedHistory struct {
+	slow      bool
+	blamed    bool // it has led a shard that was in use, since it last became slow
+	probation time.Duration
+	until     time.Time
+
+	share        float64 // of the load, that the node has lately carried without being late
+	lateSince    time.Time
+	doubtedSince time.Time // when it became late with no overload to explain that
+}
+
+// Observe completes the Speed of the node self, whose Acks, Own and Stays are given.
+func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
+	measured.Delay = max(measured.Own, v.ackDelay(self))
+	typical := v.typicalDelay(self)
+	limit := max(slowDelay, slowFactor*typical)
+	if typical > slowDelay {
+		limit = strictFactor * typical
+	}
+	if h.slow {
+		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
+	}
+	// A cluster of one node has nobody to compare it with, and nobody to hand a shard to.
+	late := measured.Delay > limit && len(v.Nodes) > 1
+	share := v.share(self)
+	if !late {
+		h.lateSince = now
+		h.share += (share - h.share) / shareMemory
+	}
+	// Balance can take nothing from a node that has only one shard.
+	excused := h.overloaded(now, share) && v.leadsInUse(self) > 1
+	if excused || !late {
+		h.doubtedSince = now
+	}
+	// A node that is only a little late is often just warming its cache.
+	timeout := mildTimeout
+	if measured.Delay > limit*3/2 {
+		timeout = 0
+	}
+	h.slow = late && (h.slow || now.Sub(h.doubtedSince) > timeout)
+	if h.slow && !h.blamed && v.leadsInUse(self) > 0 {
+		if now.Sub(h.until) > longestProbation {
+			h.probation = 0
+		}
+		h.probation = min(max(firstProbation, 2*h.probation), longestProbation)
+		h.blamed = true
+	}
+	if h.blamed {
+		h.until = now.Add(h.probation)
+		h.blamed = h.slow
+	}
+	measured.Slow = h.slow
+	measured.OnProbation = now.Before(h.until) && !measured.Stays
+	return measured
+}
+
+// overloaded reports whether the node has been given more work than it was carrying.
+// If that makes it late, balance takes the excess away. If it gave up all its shards,
+// it would overload its transfer targets, and they theirs.
+func (h *SpeedHistory) overloaded(now time.Time, share float64) bool {
+	return share > max(h.share, 1)*overload && now.Sub(h.lateSince) < longestExcuse
+}
+
+// share is the load of the shards that a node leads, as a multiple of the mean.
+func (v View) share(url string) float64 {
+	var own, total, nodes int
+	for at, node := range v.Nodes {
+		if !node.Live {
+			continue
+		}
+		nodes++
+		for _, r := range node.Hosted {
+			if r.Leads {
+				total += r.Load
+			}
+			if r.Leads && at == url {
+				own += r.Load
+			}
+		}
+	}
+	return float64(own*nodes) / float64(max(total, 1))
+}
+
+// ackDelay is how late a node acknowledges. A slow leader finds all its followers
+// late, so this goes by the middle one of those that have measured it.
+func (v View) ackDelay(url string) time.Duration {
+	var delays []time.Duration
+	for _, node := range v.Nodes {
+		if delay, found := node.Speed.Acks[url]; found && node.Live {
+			delays = append(delays, delay)
+		}
+	}
+	return lowerMedian(delays)
+}
+
+// typicalDelay is that of the other nodes that have one.
+func (v View) typicalDelay(except string) time.Duration {
+	var delays []time.Duration
+	for url, node := range v.Nodes {
+		if url != except && node.Live && node.Speed.Delay > 0 {
+			delays = append(delays, node.Speed.Delay)
+		}
+	}
+	return lowerMedian(delays)
+}
+
+func lowerMedian(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+// leadsInUse counts the shards that a node leads and somebody uses.
+func (v View) leadsInUse(url string) (count int) {
+	for _, r := range v.Nodes[url].Hosted {
+		if r.Leads && r.Load >= IdleLoad {
+			count++
+		}
+	}
+	return count
+}
+
+// outpaces reports whether a node has room for the work of one that callers wait for.
+// A node that is short of room acknowledges late.
+func (s Speed) outpaces(other Speed) bool {
+	return other.Delay > noticeableDelay && 2*s.Delay < other.Delay
+}
+
+// mayRelieve reports whether a node may be given another's shard for the sake of balance.
+func (s Speed) mayRelieve(other Speed) bool {
+	return s.outpaces(other) || !s.OnProbation && s.Delay <= max(other.Delay, noticeableDelay)
+}
+
+// Tenure is how long a leader keeps a shard although it is slow, if the shard has had
+// this many leaders in the last TenureWindow. A shard that makes any node slow would
+// otherwise go round and round, and find a cold cache each time.
+func Tenure(leaders int) time.Duration {
+	return min(time.Duration((leaders-1)*(leaders-1))*2*time.Second, longestTenure)
+}
+
+// TenureWindow is how long a change of leader is remembered.
+const TenureWindow = 2 * time.Minute

@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Cold reports whether a replica that musters now is part of a cold start. One
+// that runs below its floor does not count as running: it may have forgotten a
+// write whose only other copy is on a disk that has just been swapped.
+func (v View) Cold(shard ids.Shard) bool {
+	return !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running && !r.BelowFloor })
+}
+
+// LogsLost reports whether the voters that have a usable log are no majority, so
+// that a write may be on none of them. Half are too few, because the list may have
+// been one longer or shorter for that write. It is also true during a founding.
+//
+// A log that is being refilled counts only while a log that reaches its floor is
+// left, since that one has all that the lost disk had acknowledged.
+func (v View) LogsLost(shard ids.Shard) bool {
+	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
+	return !v.majority(shard, func(_ Node, r Replica) bool {
+		if r.Log.Before(r.Refill) {
+			return r.State != Damaged && !best.Log.Before(r.Refill)
+		}
+		return r.State != Damaged && r.Log.Index > 0
+	})
+}
+
+// Committed reports whether a shard is known to have committed more than the
+// entries that found it.
+func (v View) Committed(shard ids.Shard) bool {
+	members := v.Members[shard]
+	return members.Forced > 0 || v.committed(shard) > uint64(len(members.Voters))
+}
+
+// ColdStartTerm returns the lowest term whose count of cold starts is in no log.
+// It goes by the logs and not by the replicas' terms, so that all who poll for
+// one start count it once.
+func (v View) ColdStartTerm(shard ids.Shard) uint64 {
+	return raise(v.lastLogTerm(shard), coldStartShift)
+}
+
+// EraTerm returns the lowest term whose era is in no log.
+func (v View) EraTerm(shard ids.Shard) uint64 { return raise(v.lastLogTerm(shard), eraShift) }
+
+func (v View) lastLogTerm(shard ids.Shard) (term uint64) {
+	for _, node := range v.Nodes {
+		term = max(term, node.Hosted[shard].Log.Term)
+	}
+	return term
+}
+
+// StoppedBy returns the shards with a voter on this node that have a majority
+// running now, and will have none when the stopping nodes are gone.
+func (v View) StoppedBy(url string) []ids.Shard {
+	return slices.DeleteFunc(sortedKeys(v.Members), func(shard ids.Shard) bool {
+		members := v.Members[shard]
+		votes := members.Voters[members.At(url)] == url
+		runs := v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running })
+		goesOn := v.majority(shard, func(n Node, r Replica) bool { return r.State == Running && !n.Stopping })
+		return !votes || !runs || goesOn
+	})
+}

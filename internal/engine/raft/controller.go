@@ -1,0 +1,177 @@
+package raft
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+)
+
+const (
+	// A new leader changes nothing for this long, so that all views can catch up.
+	awaitBalance = time.Second
+	// A leader has warmed up after this long, and a busy cluster may move the next.
+	warmUp = 3 * time.Second
+	// A handover that fails holds up commits for a moment, so one
+	// that is only for balance is not tried again soon.
+	balanceRetry = 10 * time.Second
+	unfitRetry   = 3 * time.Second
+	resignRetry  = time.Second
+	// A transfer target has answered this recently. Gossip takes seconds to
+	// notice a frozen node, which meanwhile looks idle and so the best choice.
+	targetHeard = 120 * time.Millisecond
+
+	// A leader whose log hangs commits through its followers. It stays for up to
+	// hungLogTimeout, unless no commit has got through for stillAfter.
+	hungLogTimeout = 5 * time.Second
+	stillAfter     = 300 * time.Millisecond
+
+	changeTimeout = time.Second
+	planEvery     = 500 * time.Millisecond
+	digestEvery   = time.Second
+)
+
+// A leaderController does a leader's share of running the cluster.
+type leaderController struct {
+	*replica
+	handedOver time.Time
+	planned    time.Time
+	digested   time.Time
+	applied    uint64
+	appliedAt  time.Time // when the rows were first seen at that index
+}
+
+func (st *leaderController) work(view cluster.View) {
+	s, self := st.leading.Load(), st.k.e.self.URL
+	if s == nil {
+		return
+	}
+	stopping := st.k.e.stopping.Load()
+	if st.resign.Swap(0) == s.term {
+		why := "a replica is at the start gate"
+		if stopping {
+			why = "the node is stopping"
+		}
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, why)
+		return
+	}
+	if stopping {
+		return
+	}
+	if st.diskHangs() && st.leaveHungDisk(s, view) {
+		return
+	}
+	if st.k.shard == 0 {
+		st.bootstrapConfig(s, view)
+	}
+	if time.Since(s.began) < awaitBalance {
+		return
+	}
+	if view.MustHandOver(st.k.shard, self) && st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why) {
+		return
+	}
+	if time.Since(st.planned) < planEvery {
+		return
+	}
+	st.planned = time.Now()
+	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
+	switch {
+	case changing && change.URL == self:
+		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "its replica is to be removed")
+	case changing:
+		st.change(s, view.Members[st.k.shard].Version, change)
+	default:
+		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, "balance") {
+			return
+		}
+	}
+	// It does not wait for the commit, because a slow node must be free to hand over.
+	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
+		st.digested = time.Now()
+		s.start(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // if it fails, the next one makes up for it
+	}
+}
+
+// diskHangs reports whether the node's log hangs, and either has done so for long or the
+// shard stands still, as it does when reads hang too. A move would only cost a busy shard its cache.
+func (st *leaderController) diskHangs() bool {
+	if applied := st.rows.Applied(); applied != st.applied {
+		st.applied = applied
+		st.appliedAt = time.Now()
+	}
+	takes := st.k.e.wal.WriteTakes()
+	return takes > hungLogTimeout || takes > diskTimeout && time.Since(st.appliedAt) > stillAfter
+}
+
+// leaveHungDisk hands over to a voter that has synced the whole log. If the disks are
+// slow everywhere there is none, and a new leader would do no better.
+func (st *leaderController) leaveHungDisk(s *shard, view cluster.View) bool {
+	to := view.Successor(st.k.shard, st.k.e.self.URL)
+	id := st.k.members().At(to)
+	return id != 0 && st.progress(id).acked.Load() >= st.log.Status().Log.Index && st.handOver(s, to, resignRetry, "its disk hangs")
+}
+
+// handOver asks another voter to lead, unless this term's last try was recent.
+func (st *leaderController) handOver(s *shard, to string, retry time.Duration, why string) bool {
+	id := st.k.members().At(to)
+	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
+		return false
+	}
+	// One that has just thawed answers at once, and its report still says that it is ready.
+	if p := st.progress(id); p.silence() > targetHeard || p.acked.Load()+readyLag < st.log.Status().Commit {
+		return false
+	}
+	st.handedOver = time.Now()
+	st.transfer(id)
+	st.k.log.Info("handing over the lead", "to", to, "why", why, "kib_per_s", st.meter.rate.Load()>>10)
+	return true
+}
+
+// change takes one step from the member list with this version.
+func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
+	ctx, cancel := context.WithTimeout(s.ctx, changeTimeout)
+	defer cancel()
+	// Commits wait for a promotion. Then any log with a write that counted on the
+	// new voter also knows that it is one, and the start gate will ask it.
+	if c.Action == cluster.Promote {
+		s.order.Lock()
+		defer s.order.Unlock()
+		// Until a dead voter is removed, each commit needs all the others.
+		st.planned = time.Time{}
+	}
+	_, err := s.propose(raftlog.ChangeEntry(version, c))(ctx.Done())
+	if err != nil && c.Action == cluster.Promote {
+		s.end() // it may yet commit, and the next Begin waits for that
+	}
+	if err == nil && st.log.Members().Version == version {
+		err = errors.New("another change was under way")
+	}
+	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
+}
+
+// bootstrapConfig places the shards that have no members yet. Each bootstrap configuration goes through
+// shard 0's log, so that a shard cannot be founded in two places.
+func (st *leaderController) bootstrapConfig(s *shard, view cluster.View) {
+	for {
+		shard, members, ok := view.NextBootstrapConfig()
+		if !ok {
+			return
+		}
+		proposed, err := json.Marshal(members)
+		if err != nil {
+			return
+		}
+		result, err := s.do(rows.BootstrapConfig(shard, proposed))
+		var stored cluster.Members
+		if err != nil || json.Unmarshal(result.Data, &stored) != nil {
+			return
+		}
+		st.k.e.peers.Learn(shard, stored)
+		view = st.k.e.peers.View()
+	}
+}

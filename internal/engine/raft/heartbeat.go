@@ -1,0 +1,244 @@
+package raft
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/codec"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Raft's own clock never ticks here. Instead the node has one timer, and at each beat of
+// it sends one frame to each node that follows any of its leaders. The frame has a heartbeat
+// for each such replica. A heartbeat is a heartbeat, but Raft is shown it only if it has
+// news, so an idle shard costs next to nothing. journal/failure-detector.md has the reasons.
+const (
+	beatEvery = 30 * time.Millisecond
+	// Followers answer at every few beats, and links are kept open at every few more.
+	beatsPerAnswer    = 2
+	beatsPerKeepAlive = 20
+
+	// A leader that has heard no majority for this long steps down.
+	quorumTimeout = 750 * time.Millisecond
+	// A handover holds up commits, and is given up after this long at most.
+	handoverTimeout = 500 * time.Millisecond
+)
+
+// A heartbeat is a sign of life from a leader to a follower, or the other way.
+type heartbeat struct {
+	shard          ids.Shard
+	from, to, term uint64
+	fromLeader     bool
+	commit         uint64 // no further than the follower's log is known to match
+}
+
+func (p heartbeat) append(frame []byte) []byte {
+	var fromLeader uint64
+	if p.fromLeader {
+		fromLeader = 1
+	}
+	return codec.AppendNumbers(frame, uint64(p.shard), p.from, p.to, p.term, fromLeader, p.commit)
+}
+
+func readHeartbeat(in *codec.Reader) heartbeat {
+	return heartbeat{shard: ids.Shard(in.Number()), from: in.Number(), to: in.Number(), term: in.Number(), fromLeader: in.Number() != 0, commit: in.Number()}
+}
+
+// A beat is one turn of the node's timer.
+type beat struct {
+	now    time.Time
+	late   bool // this process has stood still
+	answer bool
+	frames map[string][]byte // by URL
+}
+
+// beat runs the node's timer until ctx ends.
+func (e *Engine) beat(ctx context.Context) {
+	ticker := time.NewTicker(beatEvery)
+	defer ticker.Stop()
+	b := beat{now: time.Now(), frames: map[string][]byte{}}
+	const warnEvery = 5 * time.Second
+	var warned time.Time
+	for count := 0; ; count++ {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		gap := time.Since(b.now)
+		if gap > shortestSilence && time.Since(warned) > warnEvery {
+			warned = time.Now()
+			e.opts.Log.Warn("this process stood still, so its shards may elect other leaders", "for", gap)
+		}
+		b.late = gap > beatEvery+ownPause
+		b.now = time.Now()
+		b.answer = count%beatsPerAnswer == 0
+		for _, r := range e.replicas() {
+			r.drive(func() { r.onBeat(&b) })
+		}
+		for url, heartbeats := range b.frames {
+			if len(heartbeats) > 0 {
+				e.network.peer(url).heartbeats.Send(func(frame []byte) []byte { return append(frame, heartbeats...) })
+				b.frames[url] = heartbeats[:0]
+			}
+		}
+		if count%beatsPerKeepAlive == 0 {
+			e.network.keep(e.partners())
+		}
+	}
+}
+
+// partners returns the nodes with which this one shares a shard.
+func (e *Engine) partners() map[string]bool {
+	urls := map[string]bool{}
+	for _, k := range *e.supervisors.Load() {
+		members := k.members()
+		if members.At(e.self.URL) == 0 {
+			continue
+		}
+		for _, list := range []map[uint64]string{members.Voters, members.Learners} {
+			for _, url := range list {
+				urls[url] = true
+			}
+		}
+	}
+	delete(urls, e.self.URL)
+	return urls
+}
+
+func (r *replica) onBeat(b *beat) {
+	if len(r.toApply) > 0 {
+		wake(r.committed)
+	}
+	leader, term := r.follows()
+	if leader == r.id {
+		r.beatAsLeader(b, term)
+		return
+	}
+	if leader != 0 && b.answer {
+		r.addHeartbeat(b, heartbeat{to: leader, term: term})
+	}
+	if b.late {
+		r.detector.postpone(b.now.Add(ownPause))
+	}
+	r.standIfDue(b.now)
+}
+
+func (r *replica) addHeartbeat(b *beat, p heartbeat) {
+	p.shard = r.k.shard
+	p.from = r.id
+	if url := r.urlOf(p.to); url != "" {
+		b.frames[url] = p.append(b.frames[url])
+	}
+}
+
+func (r *replica) beatAsLeader(b *beat, term uint64) {
+	r.detector.postpone(b.now.Add(electionTimeout))
+	r.detector.untilStanding(b.now, term)
+	if b.late {
+		r.hadQuorum = b.now // the answers may be waiting to be read
+	}
+	commit := r.node.BasicStatus().GetCommit()
+	voters := 0
+	heard := 0
+	r.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
+		if id != r.id {
+			r.addHeartbeat(b, heartbeat{to: id, term: term, fromLeader: true, commit: min(commit, p.Match)})
+		}
+		if kind == raft.ProgressTypeLearner {
+			return
+		}
+		voters++
+		if id == r.id || r.progress(id).silence() < quorumTimeout/2 {
+			heard++
+		}
+	})
+	if heard > voters/2 {
+		r.hadQuorum = b.now
+	}
+	if !b.late {
+		r.checkHandover(b.now)
+	}
+	if b.now.Sub(r.hadQuorum) > quorumTimeout/2 {
+		// The first check forgets who has been active, and so the second finds nobody.
+		r.stepOwn(pb.MsgCheckQuorum)
+		r.stepOwn(pb.MsgCheckQuorum)
+	}
+}
+
+func (r *replica) stepOwn(kind pb.MessageType) {
+	_ = r.node.Step(&pb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // Raft takes any message from there
+}
+
+func (r *replica) receiveHeartbeat(p heartbeat) {
+	if p.to != r.id {
+		return
+	}
+	if p.fromLeader {
+		r.detector.heard(time.Now(), p.from, p.term)
+	}
+	r.drive(func() {
+		leader, term := r.follows()
+		switch {
+		case p.fromLeader:
+			if p.term >= term {
+				r.heardLeader.Store(true)
+			}
+			if leader != p.from || term != p.term || p.commit > r.commit {
+				r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &p.from, To: &p.to, Term: &p.term, Commit: &p.commit})
+			}
+		case leader == r.id && term == p.term:
+			r.progress(p.from).answered.Store(new(time.Now()))
+			r.resend(p.from)
+		}
+	})
+}
+
+// resend has Raft try again with a follower that is in reach and lacks entries, in case a message was lost.
+func (r *replica) resend(follower uint64) {
+	last, _ := r.log.LastIndex() // it cannot fail
+	lacks := false
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == follower {
+			lacks = p.Match < last || p.State == tracker.StateProbe
+		}
+	})
+	if lacks {
+		_, term := r.follows()
+		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(follower), To: new(r.id), Term: new(term)})
+	}
+}
+
+// standIfDue asks for pre-votes if the detector says so.
+func (r *replica) standIfDue(now time.Time) {
+	_, term := r.follows()
+	overdue, leader := r.detector.overdue(now)
+	wait := handicap
+	if leader == 0 {
+		wait = firstHandicap
+	}
+	if overdue >= 0 && overdue < wait && r.k.members().FirstToStand(r.k.shard, leader) != r.id {
+		return
+	}
+	if r.detector.untilStanding(now, term) == 0 {
+		r.stand()
+	}
+}
+
+// stand is the only way to an election, apart from a handover. A replica that is below its
+// floor must not stand, for if it is the only voter of an outdated list it needs no message to win.
+func (r *replica) stand() {
+	status := r.log.Status()
+	if !status.Learner && !status.BelowFloor && r.k.e.wal.WriteTakes() < diskTimeout {
+		_ = r.node.Campaign() // it cannot fail
+	}
+}
+
+func (r *replica) leaderHungUp(leader uint64) {
+	r.detector.hangUp(leader)
+	r.drive(func() { r.standIfDue(time.Now()) })
+}

@@ -1,0 +1,251 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A supervisor looks after the node's replica of one shard. It opens it, takes it
+// through the start gate, runs it until it fails or is removed, and starts over.
+type supervisor struct {
+	e     *Engine
+	shard ids.Shard
+	log   *slog.Logger
+	phase atomic.Pointer[phase]
+	force chan chan error // an operator's overrides, each with room for the answer
+	// failure is why the replica last failed, until it is ready again or removed.
+	failure atomic.Pointer[error]
+	stopped atomic.Int64 // see cluster.Replica.Stopped
+
+	// The rest belongs to run.
+	id       uint64 // of the replica on disk, or 0
+	damage   error  // why that one must be rebuilt
+	failedAt time.Time
+	hasAside bool
+	served   time.Time // when it learned that the shard is past its founding, or zero
+}
+
+// A phase is what others may see of a supervisor.
+type phase struct {
+	id      uint64
+	state   cluster.State
+	why     string
+	marked  bool // see cluster.Replica.Marked
+	disk    *disk
+	replica *replica
+}
+
+// stopped reports whether the replica does not run, or runs and is stuck on its disk.
+func (p *phase) stopped() bool { return p.state != cluster.Running || p.replica.hang.hung() }
+
+// errRestart ends a replica's run although nothing is wrong with its data.
+var errRestart = errors.New("the replica has to stop")
+
+func newSupervisor(e *Engine, shard ids.Shard, id uint64) *supervisor {
+	k := &supervisor{e: e, shard: shard, id: id, log: e.opts.Log.With("shard", shard), force: make(chan chan error, 1), hasAside: true}
+	k.phase.Store(&phase{id: id, state: cluster.Opening})
+	return k
+}
+
+func (k *supervisor) dir(name string) string {
+	return filepath.Join(k.e.opts.Dir, fmt.Sprintf(shardDir, k.shard), name)
+}
+
+func (k *supervisor) replicaDir(id uint64) string { return k.dir(fmt.Sprintf(replicaDir, id)) }
+
+func (k *supervisor) enter(next phase) {
+	next.id = k.id
+	if *k.phase.Swap(&next) != next {
+		k.e.peers.Announce()
+	}
+}
+
+func (k *supervisor) status() (status cluster.Replica) {
+	members := k.members()
+	heard := members.Version
+	now := k.phase.Load()
+	if now.disk != nil {
+		status = now.disk.status()
+		// A poll may count on this, so a replica that resumes must not have forgotten it.
+		if err := now.disk.mark.Hear(members.Rank()); err != nil {
+			heard = 0
+		}
+	}
+	status.Marked = now.marked
+	if now.replica != nil {
+		now.replica.describe(&status)
+	}
+	status.ID, status.State, status.Why, status.Heard = now.id, now.state, now.why, heard
+	if now.stopped() {
+		status.Stopped = time.Duration(k.stopped.Load())
+		status.Why = k.whyStopped(now)
+	}
+	return status
+}
+
+func (k *supervisor) members() cluster.Members { return k.e.peers.Members()[k.shard] }
+
+// removed reports whether a committed list has dropped the replica on disk.
+func (k *supervisor) removed() bool {
+	members := k.members()
+	return members.Version > 0 && members.At(k.e.self.URL) != k.id
+}
+
+func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
+	retryAfter := firstRetry
+	since := k.e.opened
+	for ctx.Err() == nil {
+		changed := k.e.peers.Changed()
+		if k.id == 0 {
+			k.id = k.members().At(k.e.self.URL)
+			since = time.Now()
+		}
+		if k.id == 0 {
+			k.dropAside()
+			pause(ctx, changed)
+			continue
+		}
+		err := k.live(ctx, lead, since)
+		since = time.Now()
+		if err == nil || errors.Is(err, errRestart) || ctx.Err() != nil {
+			continue
+		}
+		retryAfter = min(2*retryAfter, longestRetry)
+		if k.failure.Load() == nil {
+			retryAfter = firstRetry
+		}
+		k.blame(err)
+		k.awaitRetry(ctx, retryAfter)
+		since = time.Now()
+	}
+}
+
+// A replica that keeps failing waits longer each time. Each pass through the gate
+// changes the shard's leader, and one that is always new would never replace it.
+const (
+	firstRetry   = 500 * time.Millisecond
+	longestRetry = 15 * time.Second
+)
+
+// awaitRetry also waits for disk space, since a failed run leaks its halted
+// goroutines. A removed replica goes on without, because dropping it frees some.
+func (k *supervisor) awaitRetry(ctx context.Context, wait time.Duration) {
+	began := time.Now()
+	for ctx.Err() == nil && (time.Since(began) < wait || k.e.room.Load() == exhausted && !k.removed()) {
+		pause(ctx, nil)
+	}
+}
+
+// blame decides whether a failure means damage. Opening checks the log, so any
+// failure but that of the rows gets one more try.
+func (k *supervisor) blame(err error) {
+	k.log.Error("the replica failed", "error", err.Error())
+	k.failure.Store(&err)
+	if passing(err) {
+		return
+	}
+	if errors.Is(err, rows.ErrUnreadable) || time.Since(k.failedAt) < time.Minute {
+		k.damage = err
+	}
+	k.failedAt = time.Now()
+}
+
+// live is one run of a replica, from opening its files to closing them. since is a
+// time after the last run ended.
+func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time) error {
+	k.enter(phase{state: cluster.Opening})
+	d, err := k.openDisk(k.id)
+	defer func() { k.close(d) }()
+	if passing(err) && !k.removed() {
+		return err
+	} else if err != nil {
+		k.damage = err
+	}
+	if k.damage != nil {
+		k.failure.Store(new(k.damage))
+		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
+	}
+	pass, err := k.awaitPass(ctx, d, since)
+	if err != nil && !k.removed() {
+		return err
+	}
+	if removed := k.removed(); removed || k.damage != nil {
+		last := d.status().Log
+		k.close(d)
+		d = nil
+		if err := k.setAside(last); err != nil {
+			return err
+		}
+		if removed {
+			k.log.Info("the replica was removed from this node")
+			k.id = 0
+			k.enter(phase{})
+			return nil
+		}
+		if d, err = k.openDisk(k.id); err != nil {
+			return err
+		}
+	}
+	r, err := k.start(ctx, d, pass)
+	if err != nil {
+		return err
+	}
+	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
+	k.enter(phase{state: cluster.Running, disk: d, replica: r})
+	err = r.run(lead, since)
+	if err != nil && !errors.Is(err, errRestart) && !passing(err) {
+		// The cause may be a leader that remembers more than the log has, and the gate cures that.
+		return errors.Join(err, d.mark.Erase())
+	}
+	return err
+}
+
+func (k *supervisor) close(d *disk) {
+	if d == nil {
+		return
+	}
+	k.enter(phase{state: cluster.Opening})
+	if err := d.close(); err != nil {
+		k.log.Warn("the replica's files did not close cleanly", "error", err)
+	}
+}
+
+// setAside moves the replica's files out of the way. They are kept until the
+// shard has a leader, in case they turn out to be the last copy. Those that a
+// forced start gave up may well be that, and are left to the operator.
+func (k *supervisor) setAside(last cluster.Position) error {
+	aside := k.dir(asideDir)
+	if last.Index > 0 && cluster.Forced(last.Term) < k.members().Forced {
+		aside = k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index))
+		k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
+	}
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	if err := os.Rename(k.replicaDir(k.id), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	k.e.wal.Forget(raftlog.StreamDir(k.replicaDir(k.id)))
+	k.damage = nil
+	k.failedAt = time.Time{}
+	k.hasAside = true
+	return nil
+}
+
+func (k *supervisor) dropAside() {
+	if k.hasAside && k.e.Leader(k.shard) != "" {
+		k.hasAside = os.RemoveAll(k.dir(asideDir)) != nil
+	}
+}

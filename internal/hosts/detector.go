@@ -1,0 +1,213 @@
+// Package hosts listens for heartbeats on the leader of shard 0, marks silent
+// holders as suspects, and runs the fence agent for them. Silence alone never
+// ends a hold (I9).
+//
+// When a holder was last heard is kept only in memory, on the monotonic clock.
+// Silence counts only while this node could have heard: not before its epoch,
+// not across a pause, and not while most of the fleet is silent too.
+package hosts
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// beats is how many heartbeats a holder misses before it is a suspect.
+	beats = 6
+	// batch is how many suspects one decision marks.
+	batch = 128
+)
+
+// A Detector works for one epoch of shard 0.
+type Detector struct {
+	arbiter  arbiter.Arbiter
+	clock    clock.Clock
+	log      *slog.Logger
+	interval time.Duration // between heartbeats, and between looks
+	began    time.Duration
+
+	mu     sync.Mutex
+	heard  map[uint32]time.Duration
+	looked time.Duration // when the last look proved that this node leads
+	deaf   time.Duration // the last time that it may not have been hearing
+
+	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
+	problems map[uint32][]string
+
+	machines map[uint32]string // of the holders that were watched at the last look; replaced, never changed
+}
+
+// New returns a Detector that has heard nobody, and blames nobody for that.
+func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger) *Detector {
+	now := c.Monotonic()
+	return &Detector{
+		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / beats,
+		began: now, heard: map[uint32]time.Duration{}, looked: now, deaf: now,
+		problems: map[uint32][]string{},
+	}
+}
+
+// Heartbeat commits nothing for a holder that is watched and not a suspect.
+func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	holder, err := ids.ParseHolder(req.Holder)
+	if err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "holder: %v", err)
+	}
+	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
+	view := w.arbiter.Committed()
+	if row, watched := view.Watched(holder.Number); watched && holder.SignedBy([]byte(view.State().Secret)) {
+		// A node that may have been deposed must not swallow heartbeats, so it
+		// takes the long way, on which it finds out.
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
+			return reply, nil
+		}
+	}
+	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
+		err := registry.Heard(tx, holder)
+		if err == nil {
+			w.hear(holder.Number, req.Problems)
+		}
+		return reply, err
+	})
+}
+
+func (w *Detector) hear(holder uint32, problems []string) (leads bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.clock.Monotonic()
+	w.heard[holder] = now
+	w.noteProblems(holder, problems)
+	return !w.stalled(now)
+}
+
+func (w *Detector) stalled(now time.Duration) bool { return now-w.looked > 2*w.interval }
+
+// Unheard returns how long this node has listened for a holder in vain.
+func (w *Detector) Unheard(holder uint32) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.clock.Monotonic() - max(w.heard[holder], w.began)
+}
+
+// silence is the part of Unheard that can be held against the holder.
+func (w *Detector) silence(holder uint32) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.clock.Monotonic()
+	if w.stalled(now) {
+		return 0
+	}
+	return now - max(w.heard[holder], w.deaf)
+}
+
+// Tasks returns the work of marking suspects.
+func (w *Detector) Tasks() []task.Task { return []task.Task{{Name: "mark suspects", Step: w.look}} }
+
+func (w *Detector) look(ctx context.Context) (time.Duration, error) {
+	if err := w.arbiter.Do(ctx, arbiter.Background, func(*catalog.Tx) {}); err != nil {
+		return 0, err
+	}
+	view := w.arbiter.Committed()
+	all := view.AllWatched()
+	machines := w.machinesOf(view, all)
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	trusted := w.review(all, machines)
+	silent := func(holder uint32) bool { return w.silence(holder) > beats*w.interval }
+	for some := range slices.Chunk(slices.DeleteFunc(trusted, func(h uint32) bool { return !silent(h) }), batch) {
+		if err := w.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+			for _, holder := range some {
+				if silent(holder) {
+					registry.Suspect(tx, holder)
+				}
+			}
+		}); err != nil {
+			return 0, err
+		}
+		w.log.Warn("holders have stopped sending heartbeats; see tidemark holders --suspects", "count", len(some))
+	}
+	return w.interval, nil
+}
+
+// machinesOf returns each holder's machine, which is its host's name up to the
+// first slash. One credential can register any number of holders, but they all
+// have the same machine. So whatever must be fair counts machines.
+func (w *Detector) machinesOf(view catalog.Committed, all []schema.Watched) map[uint32]string {
+	w.mu.Lock()
+	known := w.machines
+	w.mu.Unlock()
+	machines := make(map[uint32]string, len(all))
+	var unknown []uint32
+	for _, h := range all {
+		if machine, found := known[h.Number]; found {
+			machines[h.Number] = machine
+		} else {
+			unknown = append(unknown, h.Number)
+		}
+	}
+	for _, h := range inspect.HoldersByNumber(view.View, unknown) {
+		machines[h.ID.Number], _, _ = strings.Cut(h.Host, "/")
+	}
+	return machines
+}
+
+// review decides whether this node has been hearing since its last look, and
+// returns the holders that are not suspects yet.
+func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (trusted []uint32) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, late := w.clock.Monotonic(), 0
+	heard := make(map[uint32]time.Duration, len(all)) // without the fenced
+	for holder, at := range w.heard {
+		if at >= w.looked { // it may be too new for the list
+			heard[holder] = at
+		}
+	}
+	holdersOf := map[string]int{}
+	lateOf := map[string]int{}
+	for _, h := range all {
+		heard[h.Number] = max(w.heard[h.Number], w.began)
+		if h.SuspectSince != 0 {
+			continue
+		}
+		trusted = append(trusted, h.Number)
+		holdersOf[machines[h.Number]]++
+		if now-heard[h.Number] > beats/2*w.interval {
+			late++
+			lateOf[machines[h.Number]]++
+		}
+	}
+	// Each machine has one vote, which its holders share.
+	silentVotes := 0.0
+	for machine, n := range lateOf {
+		silentVotes += float64(n) / float64(holdersOf[machine])
+	}
+	outage := late > 1 && 2*silentVotes > float64(len(holdersOf))
+	if outage {
+		w.log.Warn("most holders are silent, which is more likely our fault than theirs; nobody is suspected or fenced meanwhile", "silent", late, "of", len(trusted))
+	}
+	if outage || w.stalled(now) {
+		w.deaf = now
+	}
+	w.heard, w.looked = heard, now
+	w.machines = machines
+	w.forgetOldProblems(now)
+	return trusted
+}

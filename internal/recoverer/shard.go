@@ -1,0 +1,229 @@
+package recoverer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
+)
+
+// Store is the part of store.Layers that recovering uses. It cannot delete.
+type Store interface {
+	Founded(ctx context.Context, shard ids.Shard) (bool, error)
+}
+
+// A Shard does one shard's share of recovering, for one epoch.
+type Shard struct {
+	ID      ids.Shard
+	Arbiter arbiter.Arbiter
+	Store   Store
+	Owner   *ownership.Owner
+	Peers   api.PeerServiceClient
+	Config  config.Collector
+	Batch   int // things in one decision
+	Log     *slog.Logger
+	// EngineShards returns how many shards the engine knows of. It may be nil.
+	EngineShards func() int
+
+	// repairing keeps pages in order. An answer that was taken after a later page's
+	// could be from before another forced start, and drop what has come back.
+	repairing sync.RWMutex
+	// resyncing has the shards for which a reader of repairing has a page under way.
+	resyncing sync.Map
+}
+
+// decide takes no step for a history that may not own the shard (I15).
+func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
+		if err := tx.State.Serving(); err != nil {
+			return none, fmt.Errorf("shard %d: %w", s.ID, err)
+		}
+		return f(tx)
+	})
+}
+
+// RecoverShard repairs a page, or repeats some pins, or finishes the shard, or only says how it stands.
+func (s *Shard) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (_ *api.RecoverShardResponse, err error) {
+	if req.RepeatPinsOn != nil {
+		return s.repeatPins(ctx, ids.Shard(*req.RepeatPinsOn), req.From)
+	}
+	var next []byte
+	if req.Repair {
+		if next, err = s.repair(ctx, req.From); err != nil {
+			return nil, fmt.Errorf("settling shard %d: %v", s.ID, err)
+		}
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.RecoverShardResponse, error) {
+		if req.FinishAt != 0 {
+			recovery.FinishRepair(tx, req.FinishAt)
+		}
+		r := tx.State.Recovery
+		return &api.RecoverShardResponse{
+			Recovering: r.Recovering(), UnderWay: r.NotResumed(),
+			Shards: uint32(tx.State.Shards), Version: r.Version, Missing: tx.State.Losses.Missing, Next: next,
+			Dropped: &api.Dropped{Layers: r.Layers, Snapshots: r.Snapshots, Holds: r.Holds, Names: r.Names},
+		}, nil
+	})
+}
+
+var errBusy = errors.New("another pass is under way")
+
+func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error) {
+	if !s.repairing.TryLock() {
+		return nil, errBusy
+	}
+	defer s.repairing.Unlock()
+	shards, err := s.countShards(ctx, len(from) == 0)
+	if err != nil {
+		return nil, err
+	}
+	page, err := decide(ctx, s, func(tx *catalog.Tx) (recovery.RepairPage, error) {
+		if registry.LearnShards(tx, shards); !tx.State.Recovery.Scanned() {
+			return recovery.RepairPage{}, errors.New("it is still comparing its rows with the bucket")
+		}
+		return recovery.Repair(tx, from, s.Batch), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range page.Lost {
+		s.Log.Warn("settling drops a snapshot whose chain is not whole", "snapshot", id)
+	}
+	return page.Next, s.resync(ctx, page, shards)
+}
+
+// resync tells other shards what a page has for them. The caller holds repairing.
+func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int) error {
+	resyncs := s.resyncs(page, shards)
+	for _, to := range slices.Sorted(maps.Keys(resyncs)) {
+		if err := s.send(ctx, resyncs[to]); err != nil {
+			return fmt.Errorf("asking shard %d: %v", to, err)
+		}
+	}
+	return nil
+}
+
+// countShards asks the engine and the bucket too as shard 0 begins a pass, since its list
+// may have gone back. Any one of them is enough to show that a shard exists (I13).
+func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
+	view := s.Arbiter.Committed()
+	n := view.State().Shards
+	if s.ID != 0 || !first || view.Err() != nil {
+		return n, view.Err()
+	}
+	if s.EngineShards != nil {
+		n = max(n, s.EngineShards())
+	}
+	for ; ; n++ {
+		if founded, err := s.Store.Founded(ctx, ids.Shard(n)); !founded {
+			return n, err
+		}
+	}
+}
+
+// resyncs sorts a page by the shards that must hear of it.
+func (s *Shard) resyncs(page recovery.RepairPage, shards int) map[ids.Shard]*api.ResyncRequest {
+	all := map[ids.Shard]*api.ResyncRequest{}
+	to := func(shard ids.Shard) *api.ResyncRequest {
+		if all[shard] == nil {
+			all[shard] = &api.ResyncRequest{Shard: uint32(shard), Intent: page.Intent}
+		}
+		return all[shard]
+	}
+	for _, pin := range page.Links {
+		to(pin.Parent.Shard).Links = append(to(pin.Parent.Shard).Links, linkMessage(pin))
+	}
+	for _, id := range page.Named {
+		to(id.Shard).Named = append(to(id.Shard).Named, id.Serial)
+	}
+	if len(page.Fenced) > 0 {
+		to(0).Fenced = page.Fenced
+		for shard := 1; s.ID == 0 && shard < shards; shard++ {
+			to(ids.Shard(shard)).Fenced = page.Fenced
+		}
+	}
+	return all
+}
+
+// send reminds another shard, and acts on its answer.
+func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
+	reply, err := s.Peers.Resync(ctx, req)
+	if err != nil || len(req.Links)+len(reply.Gone) == 0 {
+		return err
+	}
+	names, err := decide(ctx, s, func(tx *catalog.Tx) (names []schema.Name, _ error) {
+		for _, link := range req.Links {
+			pin := linkPin(link)
+			if has(reply.Unheld, pin) {
+				recovery.Relink(tx, pin)
+			} else {
+				recovery.NoteParent(tx, pin, !has(reply.Broken, pin))
+			}
+		}
+		for _, serial := range reply.Gone {
+			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
+		}
+		return names, nil
+	})
+	for _, n := range names {
+		s.Log.Warn("settling drops a name whose snapshot is gone", "name", n.Name, "snapshot", n.Snapshot)
+	}
+	return err
+}
+
+// Resync takes again what another shard counts on this one for.
+func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
+		reply := &api.ResyncResponse{}
+		for _, link := range req.Links {
+			switch hold, err := tx.PinForLink(linkPin(link)); {
+			case errors.Is(err, schema.TokenExpired), hold.Released:
+				reply.Unheld = append(reply.Unheld, link)
+			case err != nil: // the parent is unknown or condemned, or has lost its seal
+				reply.Broken = append(reply.Broken, link)
+			case !tx.Whole(tx.State, hold.Layer):
+				reply.Broken = append(reply.Broken, link)
+			}
+		}
+		for _, serial := range req.Named {
+			if names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent) != nil {
+				reply.Gone = append(reply.Gone, serial)
+			}
+		}
+		for _, holder := range req.Holders {
+			tx.RecallHolder(registry.HolderID(tx, holder))
+		}
+		for _, holder := range req.Fenced {
+			recovery.RecallFence(tx, holder)
+		}
+		return reply, nil
+	})
+}
+
+func has(links []*api.Link, pin catalog.LinkPin) bool {
+	return slices.ContainsFunc(links, func(link *api.Link) bool { return linkPin(link) == pin })
+}
+
+func linkMessage(pin catalog.LinkPin) *api.Link {
+	return &api.Link{Token: pin.Token[:], ParentShard: uint32(pin.Parent.Shard), ParentSerial: pin.Parent.Serial}
+}
+
+func linkPin(link *api.Link) (pin catalog.LinkPin) {
+	pin.Parent = ids.Layer{Shard: ids.Shard(link.ParentShard), Serial: link.ParentSerial}
+	copy(pin.Token[:], link.Token)
+	return pin
+}

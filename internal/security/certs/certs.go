@@ -1,0 +1,142 @@
+// Package certs makes and reads credentials. A credential is one PEM file: a
+// certificate that says who its bearer is, its key, and the certificate of the
+// cluster's authority. The key never leaves the machine that has the file.
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Role says which calls a credential may make.
+type Role string
+
+// The roles. Package auth has their rules.
+const (
+	Host  Role = "host"
+	User  Role = "user"
+	Admin Role = "admin"
+	Node  Role = "node"
+)
+
+// An Identity is what a certificate or an API key says of its bearer.
+type Identity struct {
+	ID         string // of a certificate: the role and the serial number
+	Role       Role
+	Name       string
+	Namespaces []string // those that a user may read and write
+	Expires    time.Time
+
+	// The rest is only for API keys.
+	IsKey       bool
+	Root        string   // the ID of the root key that signed it
+	ReadOnly    []string // more namespaces
+	SignsGrants bool
+	Metrics     bool // it may scrape those of every namespace
+}
+
+const serialSize = 10
+
+// RenewWithin is how long before its end a credential is worth a warning.
+const RenewWithin = 30 * 24 * time.Hour
+
+var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
+
+// IsID reports whether id has the form of a credential's ID.
+func IsID(id string) bool { return idForm.MatchString(id) }
+
+// IdentityOf reads a certificate. It does not verify it.
+func IdentityOf(c *x509.Certificate) *Identity {
+	who := &Identity{Name: c.Subject.CommonName, Namespaces: c.Subject.Organization, Expires: c.NotAfter}
+	if roles := c.Subject.OrganizationalUnit; len(roles) == 1 {
+		who.Role = Role(roles[0])
+	}
+	who.ID = fmt.Sprintf("%s-%0*x", who.Role, 2*serialSize, c.SerialNumber)
+	return who
+}
+
+// A Credential proves an identity, and knows which authority to trust. When its file is
+// replaced by a renewed one, new connections use that.
+type Credential struct {
+	// Identity is as it was loaded. A renewal has the same role and name; see Current.
+	*Identity
+	// Vet may refuse a node that the bearer calls. Set it before the first call.
+	Vet func(*Identity) error
+
+	path      string
+	authority *x509.CertPool
+	current   atomic.Pointer[version]
+
+	reloading sync.Mutex
+	read      os.FileInfo // of the file when Reload last took it up
+}
+
+// Load reads a credential, and checks that it is in date.
+func Load(path string) (*Credential, error) {
+	first, err := readVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return nil, fmt.Errorf("credential: %w", err)
+	}
+	c := &Credential{Identity: IdentityOf(first.pair.Leaf), path: absolute, authority: first.roots()}
+	c.current.Store(first)
+	return c, nil
+}
+
+func loadPair(path string) (tls.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	pair, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return pair, fmt.Errorf("%s: %w", path, err)
+	}
+	return pair, nil
+}
+
+// Serves returns an error unless this is the credential of a node at that host name or address.
+func (c *Credential) Serves(host string) error {
+	if c.Role != Node || c.current.Load().pair.Leaf.VerifyHostname(host) != nil {
+		return fmt.Errorf("credential: it is for the %s %q; make this node's with `tidemark certs issue node %s`", c.Role, c.Name, host)
+	}
+	return nil
+}
+
+// ClientTLS returns a new configuration for reaching nodes. That of a nil
+// Credential is nil, which is Go's default.
+func (c *Credential) ClientTLS() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: c.authority,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if c.Vet == nil {
+				return nil
+			}
+			return c.Vet(IdentityOf(s.PeerCertificates[0]))
+		},
+	}
+}
+
+// ServerTLS lets in a client with no certificate too, so that it can ask for
+// the node's health, and be told why all else is refused.
+func (c *Credential) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
+		ClientCAs:      c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
+	}
+}

@@ -1,0 +1,249 @@
+package keyring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+const (
+	refreshEvery   = 2 * time.Second
+	refreshTimeout = 5 * time.Second
+)
+
+// Bucket is the part of store.Layers that keeps the keyring.
+type Bucket interface {
+	Repository() ids.Repository
+	// ReadKeyring returns the object and its version, or fails with store.ErrMissing.
+	ReadKeyring(ctx context.Context) (data []byte, version string, err error)
+	// WriteKeyring replaces that version. With no version, it creates the object
+	// or fails with store.ErrExists.
+	WriteKeyring(ctx context.Context, data []byte, version string) error
+	// CheckNew fails unless the repository has never been used, and can be written to.
+	CheckNew(ctx context.Context) error
+}
+
+// Options say where a node's keys are.
+type Options struct {
+	Bucket Bucket
+	// MasterFile is the file of master keys. If it is empty, the root keys are stored bare.
+	MasterFile string
+	// CacheFile is where the node keeps its copy of the keyring.
+	CacheFile string
+	Log       *slog.Logger
+}
+
+// A Cache keeps a node's Ring, its copy on disk and the bucket's copy in step.
+type Cache struct {
+	Options
+	ring Ring
+	// master is the key that the bucket's copy was last known to be wrapped by.
+	master Key
+	// saved describes what CacheFile has, so that it is written only when that changes.
+	saved []string
+	// behind says that the bucket has root keys which this node cannot open.
+	behind atomic.Bool
+}
+
+// ErrMasterFile means that the file of master keys cannot be used.
+var ErrMasterFile = errors.New("the master key cannot be read")
+
+// Open loads the root keys from the node's disk or, failing that, from the bucket.
+// It makes the first root key only for a repository that has never been used.
+// The caller should repeat it after any error that is not Fatal.
+func Open(ctx context.Context, o Options) (*Cache, error) {
+	masters, err := loadMasters(o.MasterFile)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMasterFile, err)
+	}
+	c := &Cache{Options: o}
+	text, _ := os.ReadFile(o.CacheFile) // the bucket stands in for a copy that is missing or damaged
+	cached, _ := decode(o.Bucket.Repository(), text)
+	var copyErr error
+	if len(cached.Roots) > 0 {
+		// The node's own disk is trusted even if it is from before the cluster had a master key.
+		roots, master, err := cached.open(append(slices.Clone(masters), noMaster))
+		if err == nil {
+			c.ring.set(roots)
+			c.master = master
+			c.saved = describe(cached)
+			return c, nil
+		}
+		if errors.Is(err, errDamaged) {
+			cached = document{}
+		} else {
+			copyErr = err
+		}
+	}
+	err = c.fetch(ctx, masters, cached.Roots)
+	if err != nil && copyErr != nil && !Fatal(err) {
+		// The first error is only quoted, because the bucket may yet have a copy that opens.
+		return nil, fmt.Errorf("%w; nor does the node's own copy of the root keys open: %v", err, copyErr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.save(masters); err != nil { // the bucket has the keys, and Run tries again
+		o.Log.Warn("the node has no copy of the root keys on its disk yet", "error", err)
+	}
+	return c, nil
+}
+
+// Fatal reports whether an error from Open needs an operator.
+func Fatal(err error) bool {
+	return errors.Is(err, ErrMasterFile) || errors.Is(err, ErrWrongMaster) || errors.Is(err, ErrConflict)
+}
+
+// fetch takes the root keys from the bucket. They must include those that the node
+// has on its disk and cannot open, since that copy is about to be overwritten.
+func (c *Cache) fetch(ctx context.Context, masters []Key, cached []string) error {
+	stored, _, err := read(ctx, c.Bucket)
+	if errors.Is(err, store.ErrMissing) && len(cached) == 0 {
+		if err := c.found(ctx, masters[len(masters)-1]); err != nil {
+			return err
+		}
+		stored, _, err = read(ctx, c.Bucket)
+	}
+	if err != nil {
+		return err
+	}
+	roots, master, err := stored.open(masters)
+	if err != nil {
+		return err
+	}
+	if len(cached) > len(stored.Roots) || !agree(cached, stored.Roots) {
+		return fmt.Errorf("%w, in %s; give this node the master key that it had before", ErrConflict, c.CacheFile)
+	}
+	c.ring.set(roots)
+	c.master = master
+	return nil
+}
+
+// found offers a first root key. The write is create-only and the caller reads the
+// object back, so founders that race, or that were told a false 404, end with one key.
+func (c *Cache) found(ctx context.Context, master Key) error {
+	if err := c.Bucket.CheckNew(ctx); err != nil {
+		return fmt.Errorf("the bucket has no keyring, and no new one may be made: %w", err)
+	}
+	err := c.Bucket.WriteKeyring(ctx, encode(c.Bucket.Repository(), []Key{newKey()}, master), "")
+	if errors.Is(err, store.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+func read(ctx context.Context, bucket Bucket) (d document, version string, err error) {
+	text, version, err := bucket.ReadKeyring(ctx)
+	if err != nil {
+		return document{}, "", err
+	}
+	d, err = decode(bucket.Repository(), text)
+	return d, version, err
+}
+
+// Ring returns the root keys, which Run keeps up to date.
+func (c *Cache) Ring() *Ring { return &c.ring }
+
+// Behind reports whether other nodes may be using a root key that this one cannot get.
+func (c *Cache) Behind() bool { return c.behind.Load() }
+
+// Run reads the master keys and the bucket's keyring again and again until ctx ends,
+// and reports what is wrong with them. Nothing that it finds takes a key from the ring.
+func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
+	const kind = "keyring_mismatch"
+	for clock.Sleep(ctx, refreshEvery) {
+		step, cancel := context.WithTimeout(ctx, refreshTimeout)
+		err := c.refresh(step)
+		cancel()
+		switch {
+		case err == nil:
+			problems.Clear(kind)
+		case Fatal(err) || errors.Is(err, errDamaged):
+			problems.Set(kind, health.Problem{
+				Kind: kind, What: err.Error(),
+				Advice: "This node runs on its own copy of the root keys. Keep its directory and every master key, and see docs/encryption.md.",
+			})
+		default: // the bucket's and the disk's failures are reported by their own monitors
+			c.Log.Debug("the keyring could not be refreshed", "error", err)
+		}
+	}
+}
+
+// refresh learns new root keys from the bucket, and gives it back any that it has lost.
+func (c *Cache) refresh(ctx context.Context) error {
+	mine := c.ring.all()
+	stored, version, err := read(ctx, c.Bucket)
+	if errors.Is(err, store.ErrMissing) {
+		return c.putBack(ctx, "")
+	}
+	if err != nil {
+		return err
+	}
+	if !agree(stored.Roots, fingerprints(mine)) {
+		return ErrConflict
+	}
+	masters, err := loadMasters(c.MasterFile)
+	if err != nil {
+		c.behind.Store(len(stored.Roots) > len(mine))
+		return fmt.Errorf("%w: %w", ErrMasterFile, err)
+	}
+	roots, master, err := stored.open(masters)
+	c.behind.Store(err != nil && len(stored.Roots) > len(mine))
+	if err != nil {
+		return err
+	}
+	if len(roots) < len(mine) {
+		if !slices.Contains(masters, c.master) { // it may be lost, and then nobody could open what it wraps
+			c.master = master
+		}
+		return c.putBack(ctx, version)
+	}
+	c.ring.set(roots)
+	c.master = master
+	return c.save(masters)
+}
+
+// putBack writes this node's root keys over a keyring that is missing or was rolled back.
+func (c *Cache) putBack(ctx context.Context, version string) error {
+	err := c.Bucket.WriteKeyring(ctx, encode(c.Bucket.Repository(), c.ring.all(), c.master), version)
+	if err == nil {
+		c.Log.Warn("the bucket had lost root keys, and this node has put them back; look for a lifecycle rule that expires objects")
+	}
+	return err
+}
+
+// save wraps the node's copy under every key in the file, so that the node can
+// restart without the bucket at any step of a rotation. The bucket's key comes first.
+func (c *Cache) save(masters []Key) error {
+	others := slices.DeleteFunc(slices.Clone(masters), func(master Key) bool { return master == c.master })
+	text := encode(c.Bucket.Repository(), c.ring.all(), append([]Key{c.master}, others...)...)
+	d, err := decode(c.Bucket.Repository(), text)
+	if err != nil || slices.Equal(describe(d), c.saved) {
+		return err
+	}
+	if err := dirs.WriteFile(c.CacheFile, text); err != nil {
+		return err
+	}
+	c.saved = describe(d)
+	return nil
+}
+
+// describe lists a document's root keys and master keys by their fingerprints.
+func describe(d document) []string {
+	names := slices.Clone(d.Roots)
+	for _, w := range d.Wrapped {
+		names = append(names, w.Master)
+	}
+	return names
+}

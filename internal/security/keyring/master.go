@@ -1,0 +1,86 @@
+package keyring
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/base/dirs"
+)
+
+// noMaster stands in for the master key of a cluster that has none. Everybody
+// knows it, so what it wraps is as good as bare.
+var noMaster Key
+
+// masterPrefix begins each key's line in a file, so that secret scanners can find one.
+const masterPrefix = "tidemark-master-key"
+
+// masterLine has the key's fingerprint too. That tells an operator which key is
+// which, and tells a key that was copied wrongly from another cluster's.
+func masterLine(key Key) string {
+	return fmt.Sprintf("%s:%s:%x", masterPrefix, key.fingerprint(), key[:])
+}
+
+// loadMasters reads a file of master keys, the oldest first. It has one key, or two
+// during a rotation. An empty path gives noMaster.
+func loadMasters(path string) ([]Key, error) {
+	if path == "" {
+		return []Key{noMaster}, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("master_key: %w", err)
+	}
+	return parseMasters(path, string(text))
+}
+
+func parseMasters(path, text string) ([]Key, error) {
+	var keys []Key
+	for i, line := range strings.Split(text, "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || strings.HasPrefix(line, "#") {
+			continue
+		}
+		var key Key
+		secret, _ := hex.DecodeString(line[strings.LastIndexByte(line, ':')+1:]) // a bad one fails the comparison
+		copy(key[:], secret)
+		if line != masterLine(key) || key == noMaster {
+			return nil, fmt.Errorf("master_key: line %d of %s is damaged, or is not from tidemark keys add", i+1, path)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("master_key: %s has no key", path)
+	}
+	return keys, nil
+}
+
+// AddMaster appends a new master key to a file, which it makes if need be, and
+// returns the key's fingerprint. It never removes a key.
+func AddMaster(path string) (fingerprint string, err error) {
+	text, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		text = []byte("# Tidemark's master key. Without it, no snapshot can be read. Keep a copy in a safe place.")
+	case err != nil:
+		return "", err
+	default:
+		if _, err := parseMasters(path, string(text)); err != nil {
+			return "", err
+		}
+	}
+	key := newKey()
+	lines := strings.TrimRight(string(text), "\n") + "\n" + masterLine(key) + "\n"
+	return key.fingerprint(), dirs.WriteFile(path, []byte(lines))
+}
+
+// masterName is how documents and errors name a master key.
+func masterName(key Key) string {
+	if key == noMaster {
+		return "none"
+	}
+	return key.fingerprint()
+}

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/transport/mux"
+)
+
+// An admitter is what every call comes in by, as an HTTP request or on a mux connection. It
+// bounds the number and the length of calls, and times them.
+type admitter struct {
+	inProgress   [classes]atomic.Int64
+	storeStreams streamCounts
+	latency      *prometheus.HistogramVec
+}
+
+func newAdmitter() *admitter {
+	return &admitter{latency: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tidemark_call_seconds",
+		Help:    "How long calls took, by method and by the reason of their error.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
+	}, []string{"method", "reason"})}
+}
+
+// An origin is the context of a call that came in by the admitter.
+type origin struct {
+	context.Context
+	class     class
+	fromPeer  bool
+	relayedTo string
+}
+
+type originKey struct{}
+
+func (o *origin) Value(key any) any {
+	if key == (originKey{}) {
+		return o
+	}
+	return o.Context.Value(key)
+}
+
+func originOf(ctx context.Context) *origin { return ctx.Value(originKey{}).(*origin) }
+
+// admit is a mux.Wrapper.
+func (d *admitter) admit(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error) {
+	began := time.Now()
+	class := classOf(procedure)
+	inProgress := d.inProgress[class].Add(1)
+	defer func() {
+		d.inProgress[class].Add(-1)
+		d.latency.WithLabelValues(path.Base(procedure), string(api.ReasonOf(err))).Observe(time.Since(began).Seconds())
+	}()
+	if inProgress > nodeLimits[class] {
+		return "", class.overloaded("this node")
+	}
+	switch procedure {
+	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
+		api.AdminServiceSettleProcedure, api.TenantServicePlanRetentionProcedure:
+	default:
+		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > mux.CallTimeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, mux.CallTimeout)
+			defer cancel()
+		}
+	}
+	o := &origin{Context: ctx, class: class, fromPeer: header.Get(fromHeader) != ""}
+	err = call(o)
+	return o.relayedTo, err
+}
+
+func (d *admitter) intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (reply connect.AnyResponse, err error) {
+		leader, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
+			if classIn(ctx) == needsStore {
+				streams := d.storeStreams.add(req.Peer().Addr, 1)
+				defer d.storeStreams.add(req.Peer().Addr, -1)
+				if streams > maxStoreStreams {
+					return needsStore.overloaded("this connection")
+				}
+			}
+			reply, err = next(ctx, req)
+			return err
+		})
+		if info, ok := connect.CallInfoForHandlerContext(ctx); ok && leader != "" {
+			info.ResponseHeader().Set(api.LeaderHeader, leader)
+		}
+		return reply, err
+	}
+}

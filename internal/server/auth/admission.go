@@ -1,0 +1,137 @@
+package auth
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/fair"
+)
+
+// Each host and each tenant's user has so many places on a node, and a call takes some
+// before its request is read. journal/fair-admission.md has the reasons for the numbers.
+var (
+	hostLimits = fair.Limits{Places: 32, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
+	// One scheduler makes calls for many hosts.
+	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
+	// A listing can keep a core busy for longer than those turns. So it also needs one of these, until it is done.
+	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
+)
+
+// penaltyTurn is how long a host's call keeps its places after it was told to back off. The calls of
+// many hosts whose tenant has too many waiting would otherwise fill a small node with their refusals.
+const penaltyTurn = time.Second
+
+// The costs of a call, in places.
+const (
+	muxCallCost   = 1
+	plainCallCost = 2
+	// These are added for a call whose reply is a chain or a listing, and for a large request.
+	chainCost     = 4
+	listingCost   = 16
+	bytesPerPlace = 4 << 10
+)
+
+// shareOf returns whose places a caller uses. Admins and nodes need none.
+func shareOf(who *certs.Identity) string {
+	switch {
+	case who == nil:
+		return "" // a stranger is hung up on after one request
+	case who.Role == certs.Host:
+		return "the host " + who.Name
+	case who.Role != certs.User:
+		return ""
+	case len(who.Namespaces) == 0 || slices.ContainsFunc(who.Namespaces, isPattern):
+		return who.ID
+	}
+	// More keys give a tenant no more places.
+	return "the users of " + strings.Join(who.Namespaces, ",")
+}
+
+// ShareOf returns whose places the caller of a plain request uses, or "" if it needs none.
+func ShareOf(ctx context.Context) string { return shareOf(identity(ctx)) }
+
+// A visit is one call's way through the guard.
+type visit struct {
+	guard   *Guard
+	who     *certs.Identity
+	address string
+	call    string
+	turn    *fair.Turn
+}
+
+// admit waits for the caller's turn. The size is that of the request, if it is known.
+func (g *Guard) admit(ctx context.Context, v visit, share string, cost, size int) (visit, error) {
+	queue := g.userQueue
+	if v.who != nil && v.who.Role == certs.Host {
+		queue = g.hostQueue
+	}
+	var err error
+	v.turn, err = queue.Enter(ctx, share, cost+replyCost(v.call)+size/bytesPerPlace)
+	return v, err
+}
+
+func replyCost(call string) int {
+	switch {
+	case call == api.RepositoryServiceGetHoldProcedure, call == api.RepositoryServiceGetSnapshotProcedure:
+		return chainCost
+	case listingPlaces(call) > 0:
+		return listingCost
+	}
+	return 0
+}
+
+// listingPlaces returns how many of listingLimits' places a call takes. Mux connections carry no such call.
+func listingPlaces(call string) int {
+	switch {
+	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure:
+		return listingLimits.Places // these keep every shard busy
+	case strings.Contains(call, "Service/List"), call == "/metrics":
+		return 1
+	}
+	return 0
+}
+
+// admitRequest is admit for a plain request. The caller must end the listing's turn, which may be nil.
+func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, listing *fair.Turn, err error) {
+	v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
+	share := shareOf(who)
+	v, err = g.admit(req.Context(), v, share, plainCallCost, expectedSize(req))
+	if places := listingPlaces(v.call); places > 0 && err == nil {
+		listing, err = g.listingQueue.Enter(req.Context(), share, places)
+	}
+	return v, listing, err
+}
+
+// expectedSize assumes that a zipped request is large.
+func expectedSize(req *http.Request) int {
+	const (
+		leastZipped = 16 << 10
+		largest     = 1 << 20
+	)
+	size := int(min(max(req.ContentLength, 0), largest))
+	if req.Header.Get("Content-Encoding") != "" || req.Header.Get("Grpc-Encoding") == "gzip" {
+		return max(size, leastZipped)
+	}
+	return size
+}
+
+// end takes the outcome of the call. A refused call keeps its places for the longest turn, because
+// nothing that it does is wanted. So does a visit that is never ended.
+func (v visit) end(err error) {
+	switch api.ReasonOf(err) {
+	case api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed:
+		v.guard.denials.add(v, err)
+	case api.Overloaded:
+		if v.who != nil && v.who.Role == certs.Host {
+			v.turn.EndAfter(penaltyTurn)
+		}
+	case api.InvalidArgument, api.QuotaExceeded, api.LayerNotSealed:
+	default:
+		v.turn.End()
+	}
+}

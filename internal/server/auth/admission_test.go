@@ -1,0 +1,97 @@
+package auth
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// A request whose caller was believed would let any host pass for an admin.
+func TestEveryRequestThatNamesItsCallerIsOverwritten(t *testing.T) {
+	who := caller(certs.Host, "a")
+	protoregistry.GlobalTypes.RangeMessages(func(kind protoreflect.MessageType) bool {
+		field := kind.Descriptor().Fields().ByName("caller")
+		if field == nil || kind.Descriptor().Name() == "GetCallerResponse" {
+			return true
+		}
+		request := kind.New()
+		request.Set(field, protoreflect.ValueOfMessage((&api.Caller{Role: "admin", Write: []string{"*"}}).ProtoReflect()))
+		setCaller(request.Interface(), who)
+		if got := request.Get(field).Message().Interface(); !proto.Equal(got, callerOf(who)) {
+			t.Errorf("%s has the caller %v", kind.Descriptor().Name(), got)
+		}
+		return true
+	})
+}
+
+// callsInASecond makes one call after another, each with the same outcome, on synctest's clock.
+func callsInASecond(t *testing.T, outcome error, callers ...*certs.Identity) (calls int) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Options{Dir: t.TempDir(), Log: slog.Default()})
+		for began := time.Now(); time.Since(began) < time.Second && calls < 1_000_000; calls++ {
+			who := callers[calls%len(callers)]
+			v, err := g.admit(t.Context(), visit{guard: g, who: who, call: api.RepositoryServicePinProcedure}, shareOf(who), muxCallCost, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			v.end(outcome)
+		}
+	})
+	return calls - 1 // the last waited until the second was over
+}
+
+func TestEachCallerHasOneShareForAllItsCalls(t *testing.T) {
+	host := caller(certs.Host, "a")
+	sameHost := caller(certs.Host, "a")
+	sameHost.ID = "renewed"
+	key := func(id string) *certs.Identity {
+		return &certs.Identity{ID: id, Role: certs.User, IsKey: true, Namespaces: []string{"ml"}}
+	}
+	for name, c := range map[string]struct{ got, want int }{
+		"a host":                   {callsInASecond(t, nil, host), 3200},
+		"two hosts":                {callsInASecond(t, nil, host, caller(certs.Host, "b")), 6400},
+		"a host's two credentials": {callsInASecond(t, nil, host, sameHost), 3200},
+		"a tenant's two keys":      {callsInASecond(t, nil, key("1"), key("2")), 6400},
+		"denied calls":             {callsInASecond(t, api.Errorf(api.NotGranted, "no"), host), 320},
+		"invalid calls":            {callsInASecond(t, api.Errorf(api.InvalidArgument, "no"), host), 320},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: %d calls in a second, want %d", name, c.got, c.want)
+		}
+	}
+}
+
+func TestAFloodOfDenialsHidesNobodyAndOutlivesARestart(t *testing.T) {
+	dir := t.TempDir()
+	d := newDenials(dir, slog.New(slog.DiscardHandler))
+	why := api.Errorf(api.PermissionDenied, "no")
+	const flood = 10_000
+	for i := range flood {
+		d.add(visit{who: caller(certs.Host, "noisy"), call: fmt.Sprint("/page-", i)}, why)
+		d.add(visit{address: fmt.Sprintf("10.0.%d.%d:1", i>>8, i&255), call: "/\xff"}, why)
+	}
+	d.add(visit{who: caller(certs.Host, "sly"), call: api.RepositoryServicePinProcedure}, why)
+	if _, err := d.flush(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	entries, err := newDenials(dir, slog.Default()).since(0, 100)
+	if err != nil {
+		t.Fatal(err)
+	}
+	counts := map[string]int64{}
+	for _, e := range entries {
+		counts[e.Who.Credential] += e.Count
+	}
+	if len(entries) > 20 || counts["noisy"] != flood || counts[""] != flood || counts["sly"] != 1 {
+		t.Errorf("%d entries have the counts %v", len(entries), counts)
+	}
+}

@@ -1,0 +1,144 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// outside is shard 0 and the bucket.
+type outside struct {
+	Catalog
+	Bucket
+	hosts, revoked []string
+	err            error
+}
+
+func (o *outside) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	rest := o.hosts[req.AfterHolder:]
+	return &api.ListHostsResponse{Hosts: rest[:min(2, len(rest))], More: len(rest) > 2}, o.err
+}
+
+func (o *outside) Revoke(context.Context, string, string) error { return o.err }
+func (o *outside) Revoked(context.Context) ([]string, error)    { return o.revoked, o.err }
+
+// start returns a guard whose tasks have each had one turn.
+func start(t *testing.T, o *outside, dir string) *Guard {
+	g := New(Options{Catalog: o, Bucket: o, Dir: dir, Grants: true, Log: slog.Default()})
+	_, _ = g.revoked.refresh(t.Context())
+	_, _ = g.hosts.follow(t.Context())
+	return g
+}
+
+func caller(role certs.Role, name string) *certs.Identity {
+	return &certs.Identity{ID: name, Role: role, Name: name, Expires: time.Now().Add(time.Hour)}
+}
+
+func wantReason(t *testing.T, what string, err error, want api.Reason) {
+	t.Helper()
+	if api.ReasonOf(err) != want {
+		t.Errorf("%s: got %v, want %q", what, err, want)
+	}
+}
+
+func TestGrantsNeedNeitherShard0NorTheBucket(t *testing.T) {
+	o := &outside{hosts: []string{"b", "b", "b", "b", "a"}}
+	g := start(t, o, t.TempDir())
+	pin := func(holder uint32) error {
+		return g.check(t.Context(), caller(certs.Host, "a"), api.RepositoryServicePinProcedure, &api.PinRequest{Holder: ids.Holder{Number: holder}.String()})
+	}
+	o.hosts, o.err = append(o.hosts, "a"), errors.New("down")
+	wantReason(t, "its own holder, never used here before", pin(5), "")
+	wantReason(t, "another's", pin(4), api.PermissionDenied)
+	wantReason(t, "that of links", pin(0), api.PermissionDenied)
+	wantReason(t, "one that is newer than the copy", pin(6), api.Unavailable)
+	o.err = nil
+	wantReason(t, "the same, with shard 0 back", pin(6), "")
+	wantReason(t, "one that does not exist", pin(7), api.PermissionDenied)
+}
+
+func TestCallWithNoRuleIsDenied(t *testing.T) {
+	g := start(t, &outside{}, t.TempDir())
+	for _, role := range []certs.Role{certs.Host, certs.User, certs.Admin, "wizard"} {
+		err := g.check(t.Context(), caller(role, "a"), "/tidemark.v1.NewService/GetTopology", &api.GetTopologyRequest{})
+		wantReason(t, "a new service by a "+string(role), err, api.PermissionDenied)
+		if role != certs.Admin {
+			err = g.check(t.Context(), caller(role, "a"), repositoryCalls+"NewCall", &api.CheckRequest{})
+			wantReason(t, "a new call by a "+string(role), err, api.PermissionDenied)
+		}
+	}
+}
+
+func TestExpiryOnAnOpenConnection(t *testing.T) {
+	who := caller(certs.Admin, "a")
+	who.Expires = time.Now().Add(-time.Second)
+	wantReason(t, "an expired credential", start(t, &outside{}, t.TempDir()).authenticate(who), api.Unauthenticated)
+}
+
+func TestRevocationsWhileTheStoreIsDown(t *testing.T) {
+	dir, down := t.TempDir(), &outside{err: errors.New("down")}
+	good, bad := caller(certs.Admin, "good"), caller(certs.Admin, "bad")
+	wantReason(t, "a new node", start(t, down, dir).authenticate(good), api.Unavailable)
+	start(t, &outside{}, dir)
+	wantReason(t, "one that has seen an empty list", start(t, down, dir).authenticate(good), "")
+	start(t, &outside{revoked: []string{"bad"}}, dir)
+	wantReason(t, "one that has seen the revocation", start(t, down, dir).authenticate(bad), api.Unauthenticated)
+
+	path := filepath.Join(dir, "revoked")
+	text, err := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path, text[:len(text)-1], 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	wantReason(t, "one whose file is damaged", start(t, down, dir).authenticate(bad), api.Unavailable)
+}
+
+// unread is a body that must not be read.
+type unread struct{ *testing.T }
+
+func (u unread) Read([]byte) (int, error) {
+	u.Error("the request was read")
+	return 0, io.EOF
+}
+
+func TestACallIsRefusedBeforeItsRequestIsRead(t *testing.T) {
+	g := start(t, &outside{}, t.TempDir())
+	req := httptest.NewRequest(http.MethodPost, api.RepositoryServiceAddLayersProcedure, unread{t})
+	wantReason(t, "a user", g.allowRequest(caller(certs.User, "a"), req), api.PermissionDenied)
+	wantReason(t, "a host", g.allowRequest(caller(certs.Host, "a"), req), "")
+}
+
+func TestAnOpenNodeRefusesWebPages(t *testing.T) {
+	node := ProtectOpen(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"catalog.example"})
+	for _, c := range []struct {
+		host, site string
+		want       int
+	}{
+		{"127.0.0.1:7400", "", http.StatusOK},
+		{"[::1]:7400", "", http.StatusOK},
+		{"localhost:7400", "same-origin", http.StatusOK},
+		{"Catalog.example", "", http.StatusOK},
+		{"evil.example:7400", "same-origin", http.StatusMisdirectedRequest},
+		{"127.0.0.1.evil.example", "same-origin", http.StatusMisdirectedRequest},
+		{"127.0.0.1:7400", "cross-site", http.StatusForbidden},
+	} {
+		req := httptest.NewRequest(http.MethodPost, api.RepositoryServiceDeleteSnapshotProcedure, nil)
+		req.Host = c.host
+		req.Header.Set("Sec-Fetch-Site", c.site)
+		reply := httptest.NewRecorder()
+		node.ServeHTTP(reply, req)
+		if reply.Code != c.want {
+			t.Errorf("%s from a page that is %q got %d", c.host, c.site, reply.Code)
+		}
+	}
+}

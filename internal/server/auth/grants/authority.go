@@ -1,0 +1,193 @@
+package grants
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// maxCited is enough for a hold with new terms, the hold on a parent, and one more.
+const maxCited = 3
+
+// A kind says what limits a caller.
+type kind int
+
+const (
+	unlimited kind = iota // an admin, or a host that needs no grant and cites none
+	byTerms               // a host
+	byScope               // a user
+)
+
+// An authority is what one request may rely on.
+type authority struct {
+	checker *Checker
+	catalog Catalog
+	kind    kind
+	caller  *api.Caller
+	cited   []string
+	// terms are those of the first hold cited. They are nil for a user's hold, and
+	// for one that a host made while it needed no grant.
+	terms *api.Terms
+}
+
+// authority finds out what limits a caller. If layer is not empty, the caller must also be able to reach it.
+func (c *Checker) authority(ctx context.Context, catalog Catalog, caller *api.Caller, cited []string, layer string) (authority, error) {
+	a := authority{checker: c, catalog: catalog, caller: caller, cited: cited}
+	role := certs.Role(caller.GetRole())
+	switch {
+	case c == nil || role != certs.Host && role != certs.User:
+		return a, nil
+	case len(cited) > maxCited:
+		return a, api.Errorf(api.InvalidArgument, "cited_holds: give at most %d", maxCited)
+	case role == certs.User:
+		a.kind = byScope
+		return a, a.reachesLayer(ctx, cited, layer)
+	case len(cited) == 0 && c.Required:
+		return a, notGranted("a host needs a grant from its scheduler, or must cite a live hold that one made; see docs/grants.md")
+	case len(cited) == 0:
+		return a, nil
+	}
+	first, err := a.lookUp(ctx, cited[0], layer)
+	if err != nil || first.Terms == nil && !c.Required {
+		return a, err
+	}
+	if !first.Live {
+		return a, notGranted("the cited hold %s has ended", cited[0])
+	}
+	a.kind = byTerms
+	a.terms = first.Terms
+	if first.HasLayer {
+		return a, nil
+	}
+	return a, a.reachesLayer(ctx, cited[1:], layer)
+}
+
+func (a authority) lookUp(ctx context.Context, hold, layer string) (*api.LookUpHoldResponse, error) {
+	found, err := a.catalog.LookUpHold(ctx, &api.LookUpHoldRequest{Hold: hold, Layer: layer})
+	if api.ReasonOf(err) == api.NotFound { // the ID names a shard that does not exist
+		return &api.LookUpHoldResponse{}, nil
+	}
+	return found, err
+}
+
+// reachesLayer returns nil if one of these holds has the layer in its chain, or there is no layer.
+// A hold with another namespace does not count, or a host could keep one tenant's chain under another's grant.
+func (a authority) reachesLayer(ctx context.Context, holds []string, layer string) error {
+	if a.kind == unlimited || layer == "" {
+		return nil
+	}
+	var unanswered error
+	for _, hold := range holds {
+		found, err := a.lookUp(ctx, hold, layer)
+		unanswered = cmp.Or(unanswered, err)
+		if found.GetHasLayer() && (found.Terms == nil || found.Terms.Namespace == a.terms.GetNamespace()) {
+			return nil
+		}
+	}
+	if unanswered != nil {
+		return unanswered
+	}
+	return notGranted("the request cites no live hold that has layer %.64s in its chain, and is for the same namespace", layer)
+}
+
+// reachesSnapshot can look before the call, because a snapshot's head and namespace never change.
+func (a authority) reachesSnapshot(ctx context.Context, id string) error {
+	if a.kind == unlimited {
+		return nil
+	}
+	if _, err := ids.ParseSnapshot(id); err != nil {
+		return api.Errorf(api.InvalidArgument, "snapshot: %v", err)
+	}
+	snapshot, err := a.catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
+	if err != nil {
+		return err
+	}
+	if a.kind == byScope {
+		if !apikey.Scope(a.caller.Read).Has(snapshot.Namespace) && !apikey.Scope(a.caller.Write).Has(snapshot.Namespace) {
+			return notGranted("%s may not read that snapshot's namespace", a.caller.Credential)
+		}
+		return nil
+	}
+	// Anybody who may read a template can publish its head again, with labels that are not this host's to see.
+	if id != a.terms.GetSnapshot() && snapshot.Namespace != a.terms.GetNamespace() {
+		return notGranted("the snapshot is neither the one that the grant named, nor in its namespace")
+	}
+	err = a.reachesLayer(ctx, a.cited, snapshot.Head)
+	if api.ReasonOf(err) == api.NotGranted { // its message would name the head
+		return notGranted("the request cites no live hold that has the snapshot in its chain")
+	}
+	return err
+}
+
+// follows returns the snapshot or layer that a publish may follow. As elsewhere, a
+// checkpoint does not fail because that has been forgotten, or its shard is down.
+func (a authority) follows(ctx context.Context, id string) (string, error) {
+	var err error
+	if _, notSnapshot := ids.ParseSnapshot(id); notSnapshot == nil {
+		err = a.reachesSnapshot(ctx, id)
+	} else {
+		err = a.reachesLayer(ctx, a.cited, id)
+	}
+	if reason := api.ReasonOf(err); reason == api.NotFound || reason.Retryable() {
+		return "", nil
+	}
+	return id, err
+}
+
+// writesTo returns the namespace that a request writes to. The request may leave that open.
+func (a authority) writesTo(asked string) (string, error) {
+	switch {
+	case a.kind == unlimited:
+		return asked, nil
+	case a.kind == byScope:
+		namespace := cmp.Or(asked, usualNamespace(a.caller.Write))
+		if !apikey.Scope(a.caller.Write).Has(namespace) {
+			return "", notGranted("%s may write only to the namespaces %q", a.caller.Credential, a.caller.Write)
+		}
+		return namespace, nil
+	case a.terms == nil:
+		return "", notGranted("the first hold cited does not come from a grant")
+	}
+	if err := a.checker.CheckWriting(a.terms); err != nil {
+		return "", err
+	}
+	if asked != "" && asked != a.terms.Namespace {
+		return "", notGranted("the grant is for the namespace %q", a.terms.Namespace)
+	}
+	return a.terms.Namespace, nil
+}
+
+// usualNamespace is where a user writes who names no namespace.
+func usualNamespace(scope apikey.Scope) string {
+	const fallback = "default"
+	if scope.Has(fallback) || len(scope) == 0 || strings.HasSuffix(scope[0], "*") {
+		return fallback
+	}
+	return scope[0]
+}
+
+// labels returns those that a snapshot gets, given those that its request asks for.
+func (a authority) labels(asked map[string]string) (map[string]string, error) {
+	if a.kind != byTerms {
+		return asked, nil
+	}
+	if len(asked) == 0 {
+		return a.terms.Labels, nil
+	}
+	for name, value := range asked {
+		granted, fixed := a.terms.Labels[name]
+		if fixed && value != granted || !fixed && !slices.Contains(a.terms.HostLabels, name) {
+			return nil, notGranted("the grant does not allow the label %.64q=%.64q", name, value)
+		}
+	}
+	all := maps.Clone(asked)
+	maps.Copy(all, a.terms.Labels)
+	return all, nil
+}

@@ -1,0 +1,235 @@
+// Package grants decides which layers and snapshots a host or a user may reach.
+// A host's right comes from a grant or from the live holds that it cites, and a
+// user's from the scope of its key and the holds that it cites. docs/grants.md
+// has the rules in words.
+//
+// It runs outside the arbiter's order, and only reads. Package auth has already
+// checked who the caller is, and that the holder and the cited holds are its own.
+package grants
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// Catalog is what a Checker needs to look up.
+type Catalog interface {
+	LookUpHold(context.Context, *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error)
+	// LookUpAge returns a snapshot, even a deleted one.
+	LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error)
+}
+
+// A Checker is safe for concurrent use. A nil Checker is that of a node with no
+// credential, and allows everything.
+type Checker struct {
+	// Required says that hosts need grants. Without it, a grant still binds the hold that it makes.
+	Required bool
+	Keys     *apikey.Verifier
+	Revoked  func(id string) bool
+	Now      func() time.Time
+}
+
+// A Permit is what an allowed request goes ahead with.
+type Permit struct {
+	// Terms are for the hold that the request makes. Only a grant gives any.
+	Terms *api.Terms
+	// Namespace and Labels take the place of the request's own.
+	Namespace string
+	Labels    map[string]string
+	// Follows does too. It is empty if a shard that was needed to check it is down.
+	Follows string
+	// Confined says that the caller may write only to some namespaces.
+	Confined bool
+}
+
+func notGranted(format string, args ...any) error { return api.Errorf(api.NotGranted, format, args...) }
+
+var errNoKeys = api.Errorf(api.InvalidArgument, "grant: this cluster has no credentials, so it cannot check grants and needs none")
+
+// Pin decides whether the caller may make a hold on a snapshot or a layer.
+func (c *Checker) Pin(ctx context.Context, catalog Catalog, req *api.PinRequest) (Permit, error) {
+	if req.Grant != "" {
+		return c.pinOnGrant(ctx, catalog, req)
+	}
+	a, err := c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.GetLayer())
+	if err == nil && req.GetSnapshot() != "" {
+		err = a.reachesSnapshot(ctx, req.GetSnapshot())
+	}
+	return Permit{Terms: a.terms}, err
+}
+
+func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinRequest) (Permit, error) {
+	terms, key, err := c.redeem(req.Caller, req.Grant, req.Token)
+	if err != nil {
+		return Permit{}, err
+	}
+	if terms.Snapshot == "" || terms.Snapshot != req.GetSnapshot() {
+		return Permit{}, notGranted("a pin needs a grant that names its snapshot")
+	}
+	// An unknown ID is refused, because it could be given to anybody's snapshot before the pin is decided.
+	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: terms.Snapshot})
+	if err != nil {
+		return Permit{}, err
+	}
+	if !key.MayRead(snapshot.Namespace) {
+		return Permit{}, notGranted("the key %s, which signed the grant, may not read that snapshot", key.ID)
+	}
+	return Permit{Terms: terms}, nil
+}
+
+// AddLayers decides whether the caller may add layers, and which namespace pays for them.
+func (c *Checker) AddLayers(ctx context.Context, catalog Catalog, req *api.AddLayersRequest) (Permit, error) {
+	a, err := c.authorityToAdd(ctx, catalog, req)
+	if err != nil {
+		return Permit{}, err
+	}
+	namespace, err := a.writesTo(req.Namespace)
+	return Permit{Terms: a.terms, Namespace: namespace}, err
+}
+
+func (c *Checker) authorityToAdd(ctx context.Context, catalog Catalog, req *api.AddLayersRequest) (authority, error) {
+	if req.Grant == "" {
+		return c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Parent)
+	}
+	terms, _, err := c.redeem(req.Caller, req.Grant, req.Token)
+	if err != nil {
+		return authority{}, err
+	}
+	// A token is decided once on each shard. These two conditions send every use of a grant to the same one.
+	if terms.Snapshot != "" || req.Parent != "" {
+		return authority{}, notGranted("a grant adds layers only if it names no snapshot, and they have no parent; otherwise cite a hold")
+	}
+	return authority{checker: c, kind: byTerms, terms: terms}, nil
+}
+
+// Publish decides whether the caller may publish a head, and what the snapshot's namespace and labels are.
+func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.PublishRequest) (Permit, error) {
+	a, err := c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Head)
+	if err != nil {
+		return Permit{}, err
+	}
+	permit := Permit{Terms: a.terms, Confined: a.kind != unlimited}
+	permit.Namespace, err = a.writesTo(req.Namespace)
+	if err != nil {
+		return Permit{}, err
+	}
+	permit.Labels, err = a.labels(req.Labels)
+	if err != nil {
+		return Permit{}, err
+	}
+	if req.CopyOf != "" {
+		return permit, a.reachesSnapshot(ctx, req.CopyOf)
+	}
+	permit.Follows, err = a.follows(ctx, req.Follows)
+	return permit, err
+}
+
+// DeleteSnapshot decides whether a user may delete a snapshot. An unknown ID is refused, because it
+// could be given to anybody's snapshot before the deletion is decided.
+func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.DeleteSnapshotRequest) error {
+	if c == nil || certs.Role(req.Caller.GetRole()) != certs.User || slices.Contains(req.Caller.Write, "*") {
+		return nil
+	}
+	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: req.Snapshot})
+	if err != nil {
+		return err
+	}
+	if !apikey.Scope(req.Caller.Write).Has(snapshot.Namespace) {
+		return api.Errorf(api.PermissionDenied, "the user %q may delete only in the namespaces %q", req.Caller.Name, req.Caller.Write)
+	}
+	if req.ReplacedBy == "" {
+		return nil
+	}
+	// The shard compares the two, which would tell of another tenant's snapshot. A forgotten one tells nothing.
+	err = c.ReadSnapshot(ctx, catalog, req.Caller, nil, req.ReplacedBy)
+	switch api.ReasonOf(err) {
+	case api.NotFound:
+		return nil
+	case api.NotGranted:
+		return api.Errorf(api.PermissionDenied, "replaced_by: the user %q may not read that snapshot", req.Caller.Name)
+	}
+	return err
+}
+
+// Seal decides whether the caller may seal a layer.
+func (c *Checker) Seal(ctx context.Context, catalog Catalog, req *api.SealRequest) error {
+	a, err := c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Layer)
+	if err != nil {
+		return err
+	}
+	_, err = a.writesTo("")
+	return err
+}
+
+// ReadLayer decides whether the caller may be told about a layer.
+func (c *Checker) ReadLayer(ctx context.Context, catalog Catalog, caller *api.Caller, cited []string, layer string) error {
+	_, err := c.authority(ctx, catalog, caller, cited, layer)
+	return err
+}
+
+// ReadSnapshot decides whether the caller may be told about a snapshot.
+func (c *Checker) ReadSnapshot(ctx context.Context, catalog Catalog, caller *api.Caller, cited []string, snapshot string) error {
+	a, err := c.authority(ctx, catalog, caller, cited, "")
+	if err != nil {
+		return err
+	}
+	return a.reachesSnapshot(ctx, snapshot)
+}
+
+// redeem returns the terms of a grant that is for this caller and this token, and the key that signed it.
+func (c *Checker) redeem(caller *api.Caller, text, token string) (*api.Terms, *apikey.Claims, error) {
+	if c == nil {
+		return nil, nil, errNoKeys
+	}
+	grant, key, err := c.Keys.Grant(text)
+	switch {
+	case errors.Is(err, apikey.ErrNoRoot):
+		return nil, nil, api.Errorf(api.Unavailable, "grant: %v", err)
+	case err != nil:
+		return nil, nil, notGranted("grant: %v", err)
+	case certs.Role(caller.GetRole()) != certs.Host || caller.Name != grant.Host:
+		return nil, nil, notGranted("the grant is for the host %.64q", grant.Host)
+	case token != grant.Token:
+		return nil, nil, notGranted("the request must have the grant's token")
+	case c.Revoked(apikey.RootID(key.Version)):
+		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked with its root key", key.ID)
+	case c.Now().UnixMilli() > key.ExpiresMs:
+		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, has expired", key.ID)
+	}
+	terms := &api.Terms{
+		Key: key.ID, Token: grant.Token, Snapshot: grant.Snapshot,
+		Namespace: grant.Namespace, Labels: grant.Labels, HostLabels: grant.HostLabels,
+		DeadlineUnixMs: min(grant.DeadlineMs, key.ExpiresMs),
+	}
+	return terms, key, c.checkRevocation(terms)
+}
+
+func (c *Checker) checkRevocation(terms *api.Terms) error {
+	if c.Revoked(terms.Key) {
+		return api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked", terms.Key)
+	}
+	if id := apikey.GrantID(terms.Token); c.Revoked(id) {
+		return api.Errorf(api.GrantLapsed, "%s is revoked", id)
+	}
+	return nil
+}
+
+// CheckWriting returns an error unless these terms allow writing now. Nil terms always do.
+func (c *Checker) CheckWriting(terms *api.Terms) error {
+	if c == nil || terms == nil {
+		return nil
+	}
+	if terms.Namespace == "" {
+		return notGranted("the grant is only for reading")
+	}
+	if deadline := time.UnixMilli(terms.DeadlineUnixMs); c.Now().After(deadline) {
+		return api.Errorf(api.GrantLapsed, "the grant's deadline was %s; a new grant extends it", deadline.UTC().Format(time.RFC3339))
+	}
+	return c.checkRevocation(terms)
+}

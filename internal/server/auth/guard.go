@@ -1,0 +1,314 @@
+// Package auth decides who may do what. The first node that a call reaches
+// decides, and nodes believe each other. docs/security.md has the rules in words.
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/limit"
+	"github.com/tidemark/tidemark/internal/transport/mux"
+)
+
+// FromHeader names the node that sent a request.
+const FromHeader = "Tidemark-From"
+
+// Catalog is what the rules need to ask.
+type Catalog interface {
+	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
+	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
+	grants.Catalog
+}
+
+// A Guard stands before all that a node serves.
+type Guard struct {
+	// Proofs checks the proofs of holds. Set it before the first call.
+	Proofs *proof.Signer
+	// Grants is for the node's shards too.
+	Grants *grants.Checker
+
+	catalog Catalog
+	bucket  Bucket
+	ring    *keyring.Ring
+	hosts   *hosts
+	revoked *revocations
+	denials *denials
+	log     *slog.Logger
+
+	hostQueue, userQueue, listingQueue *fair.Queue
+}
+
+// Options are what a Guard needs.
+type Options struct {
+	Catalog Catalog
+	Bucket  Bucket
+	Ring    *keyring.Ring
+	// Dir is for the node's copy of the revocations, and its record of denials.
+	Dir string
+	// Grants says that hosts need them.
+	Grants bool
+	Log    *slog.Logger
+}
+
+// New returns a guard. Call Start and Run next.
+func New(o Options) *Guard {
+	g := &Guard{
+		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
+		hosts:        newHosts(o.Catalog),
+		revoked:      openRevocations(o.Bucket, o.Dir),
+		hostQueue:    fair.NewQueue(hostLimits, nil),
+		userQueue:    fair.NewQueue(userLimits, nil),
+		listingQueue: fair.NewQueue(listingLimits, nil),
+		denials:      newDenials(o.Dir, o.Log),
+	}
+	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
+	return g
+}
+
+// Start asks the bucket once, so that a node's first calls are not refused for
+// want of the list. Run reports a failure.
+func (g *Guard) Start(ctx context.Context) { _, _ = g.revoked.refresh(ctx) }
+
+// KnownHosts answers ListHosts from this node's copy.
+func (g *Guard) KnownHosts(afterHolder uint32) *api.ListHostsResponse {
+	return g.hosts.page(afterHolder)
+}
+
+// Vet says why another node is not to be called.
+func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
+
+// Run keeps the guard's knowledge fresh until ctx ends.
+func (g *Guard) Run(ctx context.Context) {
+	task.Run(ctx, g.log, []task.Task{
+		{Name: "list revoked credentials", Step: g.revoked.refresh},
+		{Name: "learn of new holders", Step: g.hosts.follow},
+		{Name: "record denied calls", Step: g.denials.flush},
+	})
+	_, _ = g.denials.flush(ctx) // the node is stopping, and can do nothing about a failure
+}
+
+var (
+	everyone = []certs.Role{certs.Host, certs.User, certs.Admin, certs.Node}
+	admins   = []certs.Role{certs.Admin, certs.Node}
+	nodes    = []certs.Role{certs.Node}
+)
+
+// rolesFor says who may reach a path. Nil means that it needs no credential.
+func rolesFor(req *http.Request) []certs.Role {
+	path, get := req.URL.Path, req.Method == http.MethodGet
+	under := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
+	switch {
+	case req.URL.RawPath != "": // the mux may read an odd spelling in another way
+		return nodes
+	case get && (path == "/healthz" || path == "/readyz"), isConsoleFile(req):
+		return nil
+	case get && (path == "/metrics" || path == mux.Path), isPublicCall(path):
+		return everyone
+	case path == "/cluster/status", under("/cluster/force/"):
+		return admins
+	case under("/cluster/"), under(peerCalls):
+		return nodes
+	}
+	return admins
+}
+
+// isConsoleFile reports whether a request is for one of the console's files, which have no data.
+func isConsoleFile(req *http.Request) bool {
+	path := req.URL.Path
+	return req.Method == http.MethodGet && (path == "/" || strings.HasPrefix(path, "/console/") && !strings.Contains(path, ".."))
+}
+
+type (
+	visitKey struct{}
+	connKey  struct{}
+)
+
+// ConnContext is for the http.Server whose handler Protect wraps.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, c)
+}
+
+// Protect wraps everything that the node serves.
+func (g *Guard) Protect(next http.Handler) http.Handler {
+	// A browser shows its certificate whichever page makes the request.
+	next = http.NewCrossOriginProtection().Handler(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		who, invalid := g.identify(req)
+		if who == nil || who.Role != certs.Node {
+			req.Header.Del(FromHeader)
+		} else if req.Header.Get("Upgrade") != "" { // Raft's messages are not checked one by one
+			defer g.revoked.closeWith(who.ID, req.Context().Value(connKey{}).(net.Conn))()
+		}
+		if g.authenticate(who) == nil {
+			limit.Identify(req.Context(), limit.Caller{Rank: ranks[who.Role], Name: who.ID}, func() error { return g.authenticate(who) })
+		} else if !isConsoleFile(req) { // a browser asks for many at once, and would lose the others
+			w.Header().Set("Connection", "close")
+		}
+		v, listing, err := g.admitRequest(req, who)
+		defer listing.EndWithInterval()
+		if err == nil {
+			err = g.allowRequest(who, req)
+		}
+		if err != nil {
+			err = cmp.Or(invalid, err)
+			v.end(err)
+			_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
+			return
+		}
+		// Only Intercept ends the visit. So a page, or a request that cannot be decoded, takes a whole turn.
+		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), visitKey{}, v)))
+	})
+}
+
+var ranks = map[certs.Role]limit.Rank{certs.Host: limit.Client, certs.User: limit.Client, certs.Admin: limit.Admin, certs.Node: limit.Peer}
+
+// allowRequest decides all that can be decided before the request's body is read.
+func (g *Guard) allowRequest(who *certs.Identity, req *http.Request) error {
+	roles := rolesFor(req)
+	if roles == nil {
+		return nil
+	}
+	if err := g.authenticate(who); err != nil {
+		return err
+	}
+	if !slices.Contains(roles, who.Role) {
+		return denied(who, "may not use %.100s", req.URL.Path)
+	}
+	if isPublicCall(req.URL.Path) {
+		return g.allow(who, req.URL.Path)
+	}
+	return nil
+}
+
+func visitIn(ctx context.Context) visit {
+	v, _ := ctx.Value(visitKey{}).(visit)
+	return v
+}
+
+func identity(ctx context.Context) *certs.Identity { return visitIn(ctx).who }
+
+// SeesAllTenants reports whether a request's caller may be told the name and the usage of
+// every namespace. On a node with no guard, anybody may.
+func SeesAllTenants(ctx context.Context) bool {
+	who := identity(ctx)
+	return who == nil || slices.Contains(admins, who.Role) || who.Metrics || coversPrefix(readable(who), "")
+}
+
+// run makes a call if who may.
+func (g *Guard) run(ctx context.Context, who *certs.Identity, procedure string, request any, call func() (any, error)) error {
+	if err := g.check(ctx, who, procedure, request); err != nil {
+		return err
+	}
+	reply, err := call()
+	return g.checkReply(ctx, who, request, reply, err)
+}
+
+// Intercept checks a plain call that has come through Protect.
+func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		v := visitIn(ctx)
+		var reply connect.AnyResponse
+		err := g.run(ctx, v.who, req.Spec().Procedure, req.Any(), func() (_ any, err error) {
+			reply, err = next(ctx, req)
+			if err != nil {
+				return nil, err
+			}
+			return reply.Any(), nil
+		})
+		v.end(err)
+		if err != nil {
+			return nil, err
+		}
+		return reply, nil
+	}
+}
+
+// MuxConns checks each call on the mux connections that come through Protect. While a call waits
+// for its turn, the node reads no more from its mux connection.
+func (g *Guard) MuxConns(h *mux.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		upgrade := visitIn(req.Context())
+		who := upgrade.who
+		share := shareOf(who)
+		allow := func(procedure string, size int) (done func(error), err error) {
+			v := upgrade
+			v.call = procedure
+			v, err = g.admit(req.Context(), v, share, muxCallCost, size)
+			if err == nil && procedure != "" {
+				err = g.allow(who, procedure)
+			}
+			// A node only retries, and may have a newer certificate for its next connection.
+			if err != nil && who.Role == certs.Node {
+				req.Context().Value(connKey{}).(net.Conn).Close()
+			}
+			return v.end, err
+		}
+		check := func(ctx context.Context, procedure string, request any, call func() (any, error)) error {
+			return g.run(ctx, who, procedure, request, call)
+		}
+		h.Checking(allow, check).ServeHTTP(w, req)
+	})
+}
+
+// authenticate runs for every call, because a connection can outlive its credential.
+func (g *Guard) authenticate(who *certs.Identity) error {
+	if who == nil {
+		return api.Errorf(api.Unauthenticated, "this node wants a certificate or an API key; `tidemark certs issue` and `tidemark api-key create` make them")
+	}
+	refusal := api.Unauthenticated
+	if who.Role == certs.Node {
+		refusal = api.Unavailable // it would relay a final refusal to a client who has done nothing wrong
+	}
+	switch revoked, known := g.revoked.has(who.ID); {
+	case !known:
+		return api.Errorf(api.Unavailable, "this node has yet to read which credentials are revoked; try again")
+	case revoked:
+		return api.Errorf(refusal, "the credential %s is revoked; ask an admin for another", who.ID)
+	case who.IsKey && g.revoked.contains(who.Root):
+		return api.Errorf(refusal, "the credential %s is revoked, with all keys of %s; ask an admin for another", who.ID, who.Root)
+	case time.Now().After(who.Expires):
+		return api.Errorf(refusal, "the credential %s has expired; ask an admin for another", who.ID)
+	}
+	return nil
+}
+
+// Revoke implements api.AccessServiceHandler.
+func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	if !certs.IsID(req.Credential) && !apikey.IsID(req.Credential) {
+		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s and `tidemark api-key list` have them", certs.IssuedFile)
+	}
+	if strings.HasPrefix(req.Credential, "root-") && !g.isFormerRoot(req.Credential) {
+		return nil, api.Errorf(api.InvalidArgument, "credential: this node knows of no later root key, so no API key would work; run tidemark keys add-root first")
+	}
+	by := identity(ctx)
+	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	g.log.Info("revoked a credential", "credential", req.Credential, "by", by.ID, "name", by.Name)
+	return &api.RevokeResponse{}, nil
+}
+
+// ListRevoked implements api.AccessServiceHandler.
+func (g *Guard) ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error) {
+	return &api.ListRevokedResponse{Credentials: g.revoked.list()}, nil
+}

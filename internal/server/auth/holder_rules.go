@@ -1,0 +1,132 @@
+package auth
+
+import (
+	"context"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// machineOf returns the name under which a caller's holders are registered. For an
+// API key that is its ID, because keys of different tenants may have one name.
+func machineOf(who *certs.Identity) string {
+	if who.IsKey {
+		return who.ID
+	}
+	return who.Name
+}
+
+// hostNameFor puts the name that a key's bearer gives for itself under the key's ID.
+func hostNameFor(who *certs.Identity, given string) string {
+	if !who.IsKey || ownHost(who, given) == nil {
+		return given
+	}
+	return who.ID + "/" + given
+}
+
+func (*Guard) registersItself(_ context.Context, who *certs.Identity, req *api.RegisterHostRequest) error {
+	req.Host = hostNameFor(who, req.Host)
+	return ownHost(who, req.Host)
+}
+
+func (*Guard) listsOwnHolders(_ context.Context, who *certs.Identity, req *api.ListHoldersRequest) error {
+	req.Host = hostNameFor(who, req.Host)
+	return ownHost(who, req.Host)
+}
+
+// ownHost lets the host "a" be "a/cli" too, and so on.
+func ownHost(who *certs.Identity, host string) error {
+	if machine, _, _ := strings.Cut(host, "/"); machine != machineOf(who) {
+		return denied(who, "may act only as %[1]s, or as %[1]s/SOMETHING", machineOf(who))
+	}
+	return nil
+}
+
+// ownHolder leaves the holder's signature for the shard to check.
+func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint32) error {
+	host, err := g.hosts.of(ctx, number)
+	if err != nil {
+		return api.Errorf(api.Unavailable, "asking shard 0 whose holder this is: %v", err)
+	}
+	return ownHost(who, host)
+}
+
+// ownHolds relies on a hold's ID having its holder's number, which is part of the hold's key in the catalog.
+func (g *Guard) ownHolds(ctx context.Context, who *certs.Identity, field string, holds ...string) error {
+	for _, id := range holds {
+		hold, err := ids.ParseHold(id)
+		if err != nil {
+			return api.Errorf(api.InvalidArgument, "%s: %v", field, err)
+		}
+		if err := g.ownHolder(ctx, who, hold.Holder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Guard) ofOwnHold(ctx context.Context, who *certs.Identity, req interface{ GetHold() string }) error {
+	return g.ownHolds(ctx, who, "hold", req.GetHold())
+}
+
+func (g *Guard) citesOwnHolds(ctx context.Context, who *certs.Identity, request any) error {
+	if req, cites := request.(interface{ GetCitedHolds() []string }); cites {
+		return g.ownHolds(ctx, who, "cited_holds", req.GetCitedHolds()...)
+	}
+	return nil
+}
+
+func (g *Guard) asOwnHolder(ctx context.Context, who *certs.Identity, req interface{ GetHolder() string }) error {
+	holder, err := ids.ParseHolder(req.GetHolder())
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "holder: %v", err)
+	}
+	if err := g.ownHolder(ctx, who, holder.Number); err != nil {
+		return err
+	}
+	return g.citesOwnHolds(ctx, who, req)
+}
+
+func (g *Guard) sealsHeldLayer(ctx context.Context, who *certs.Identity, req *api.SealRequest) error {
+	if err := g.citesOwnHolds(ctx, who, req); err != nil {
+		return err
+	}
+	return g.Grants.Seal(ctx, g.catalog, req)
+}
+
+func (g *Guard) getsHeldLayer(ctx context.Context, who *certs.Identity, req *api.GetLayerRequest) error {
+	if err := g.citesOwnHolds(ctx, who, req); err != nil {
+		return err
+	}
+	return g.Grants.ReadLayer(ctx, g.catalog, callerOf(who), req.CitedHolds, req.Layer)
+}
+
+func (g *Guard) getsHeldSnapshot(ctx context.Context, who *certs.Identity, req *api.GetSnapshotRequest) error {
+	if err := g.citesOwnHolds(ctx, who, req); err != nil {
+		return err
+	}
+	return g.Grants.ReadSnapshot(ctx, g.catalog, callerOf(who), req.CitedHolds, req.Snapshot)
+}
+
+// getsHeldName lets a host see only the names of snapshots that it may see. A name can
+// move at any moment, so checkNameOfHost decides, on the answer itself.
+func (g *Guard) getsHeldName(ctx context.Context, who *certs.Identity, req *api.GetNameRequest) error {
+	if err := g.citesOwnHolds(ctx, who, req); err != nil {
+		return err
+	}
+	return g.Grants.ReadLayer(ctx, g.catalog, callerOf(who), req.CitedHolds, "")
+}
+
+// checkNameOfHost is given the outcome of a host's GetName, and returns the error for it. That is the same
+// for another tenant's name as for one that does not exist, so that a host cannot find out which do.
+func (g *Guard) checkNameOfHost(ctx context.Context, who *certs.Identity, req *api.GetNameRequest, reply any, failure error) error {
+	if failure == nil {
+		failure = g.Grants.ReadSnapshot(ctx, g.catalog, callerOf(who), req.CitedHolds, reply.(*api.GetNameResponse).Snapshot)
+	}
+	if reason := api.ReasonOf(failure); reason == api.NotFound || reason == api.NotGranted {
+		return api.Errorf(api.NotGranted, "the name is not that of a snapshot which the cited holds have; a scheduler resolves names")
+	}
+	return failure
+}

@@ -1,0 +1,133 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+)
+
+const usualKeyLife = 365 * 24 * time.Hour
+
+// rootKey returns the key under which API keys of a version are signed.
+func (g *Guard) rootKey(version uint32) ([]byte, error) {
+	key, err := g.ring.Subkey(keyring.APIKeys, keyring.Version(version))
+	return key[:], err
+}
+
+// isFormerRoot reports whether id names a root key that signs no new API keys.
+func (g *Guard) isFormerRoot(id string) bool {
+	for version := uint32(1); version < uint32(g.ring.Current()); version++ {
+		if id == apikey.RootID(version) {
+			return true
+		}
+	}
+	return false
+}
+
+// identify returns who has sent a request, or nil if it has no credential. An API key
+// counts before a certificate, which a browser may show without being asked to.
+func (g *Guard) identify(req *http.Request) (*certs.Identity, error) {
+	scheme, secret, _ := strings.Cut(req.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") {
+		return g.identifyKey(secret)
+	}
+	if req.TLS != nil && len(req.TLS.VerifiedChains) > 0 {
+		return certs.IdentityOf(req.TLS.VerifiedChains[0][0]), nil
+	}
+	return nil, nil
+}
+
+func (g *Guard) identifyKey(secret string) (*certs.Identity, error) {
+	claims, err := g.Grants.Keys.Key(secret)
+	if errors.Is(err, apikey.ErrNoRoot) {
+		return nil, api.Errorf(api.Unavailable, "the API key: %v", err)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.Unauthenticated, "the API key: %v", err)
+	}
+	return claims.Identity(), nil
+}
+
+// CreateApiKey implements api.AccessServiceHandler.
+func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) (*api.CreateApiKeyResponse, error) {
+	asked := req.GetKey()
+	claims := apikey.Claims{
+		ID: apikey.NewID(), Name: asked.GetName(), Version: uint32(g.ring.Current()),
+		Read: asked.GetRead(), Write: asked.GetWrite(), SignsGrants: asked.GetSignsGrants(), Admin: asked.GetAdmin(), Metrics: asked.GetMetrics(),
+		ExpiresMs: cmp.Or(asked.GetExpiresUnixMs(), time.Now().Add(usualKeyLife).UnixMilli()),
+	}
+	root, err := g.rootKey(claims.Version)
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	key, err := apikey.Issue(root, claims)
+	if err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "%v", err)
+	}
+	// The record comes first, so that no key exists which an admin cannot find and revoke.
+	record, _ := json.Marshal(claims) // Issue has just encoded them
+	if err := g.bucket.RecordAPIKey(ctx, claims.ID, record); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	by := identity(ctx)
+	g.log.Info("made an API key", "key", claims.ID, "for", claims.Name, "by", by.ID, "name", by.Name)
+	return &api.CreateApiKeyResponse{Key: g.describeKey(claims), Secret: key.Secret()}, nil
+}
+
+func (g *Guard) describeKey(c apikey.Claims) *api.ApiKey {
+	return &api.ApiKey{
+		Id: c.ID, Name: c.Name, Read: c.Read, Write: c.Write, SignsGrants: c.SignsGrants, Admin: c.Admin, Metrics: c.Metrics,
+		ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID) || g.Grants.Revoked(apikey.RootID(c.Version)),
+	}
+}
+
+// ListApiKeys implements api.AccessServiceHandler.
+func (g *Guard) ListApiKeys(ctx context.Context, req *api.ListApiKeysRequest) (*api.ListApiKeysResponse, error) {
+	const (
+		pageSize    = 200
+		readsAtOnce = 16
+	)
+	all, err := g.bucket.APIKeys(ctx)
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	page := slices.DeleteFunc(all, func(id string) bool { return id <= req.PageToken })
+	reply := &api.ListApiKeysResponse{}
+	if len(page) > pageSize {
+		page = page[:pageSize]
+		reply.NextPageToken = page[pageSize-1]
+	}
+	reply.Keys = make([]*api.ApiKey, len(page))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i, id := range page {
+		group.Go(func() error {
+			record, err := g.bucket.ReadAPIKey(ctx, id)
+			claims := apikey.Claims{ID: id}
+			_ = json.Unmarshal(record, &claims) // a key whose record is damaged is still listed, by its ID
+			reply.Keys[i] = g.describeKey(claims)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	return reply, nil
+}
+
+// GetCaller implements api.AccessServiceHandler.
+func (g *Guard) GetCaller(ctx context.Context, _ *api.GetCallerRequest) (*api.GetCallerResponse, error) {
+	return &api.GetCallerResponse{Caller: callerOf(identity(ctx)), Grants: g.Grants.Required}, nil
+}

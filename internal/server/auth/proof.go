@@ -1,0 +1,30 @@
+package auth
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+// getsOwnHold lets a host renew the URLs of its own holds. A node that has started
+// while shard 0 is down may not know whose a hold is. It then takes the hold's
+// proof, which only its holder was given, as the evidence of that too.
+func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.GetHoldRequest) error {
+	hold, err := ids.ParseHold(req.Hold)
+	if err != nil {
+		return api.Errorf(api.InvalidArgument, "hold: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	unknown := g.ownHolder(ctx, who, hold.Holder)
+	if api.ReasonOf(unknown) != api.Unavailable || g.Proofs == nil {
+		return unknown
+	}
+	if _, err := g.Proofs.Check(hold, req.Proof); err != nil {
+		return unknown
+	}
+	return nil
+}

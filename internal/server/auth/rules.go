@@ -1,0 +1,166 @@
+package auth
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+const (
+	repositoryCalls = "/" + api.RepositoryServiceName + "/"
+	tenantCalls     = "/" + api.TenantServiceName + "/"
+	adminCalls      = "/" + api.AdminServiceName + "/"
+	accessCalls     = "/" + api.AccessServiceName + "/"
+	peerCalls       = "/" + api.PeerServiceName + "/"
+)
+
+// isPublicCall reports whether a path is in a service that is not only for nodes.
+func isPublicCall(path string) bool {
+	return strings.HasPrefix(path, repositoryCalls) || strings.HasPrefix(path, tenantCalls) ||
+		strings.HasPrefix(path, adminCalls) || strings.HasPrefix(path, accessCalls)
+}
+
+func denied(who *certs.Identity, format string, args ...any) error {
+	return api.Errorf(api.PermissionDenied, "the %s %q %s", who.Role, who.Name, fmt.Sprintf(format, args...))
+}
+
+// A rule looks at the request of a call that its role may make.
+type rule func(g *Guard, ctx context.Context, who *certs.Identity, request any) error
+
+// ruleFor makes a rule of a function that knows the type of its request.
+func ruleFor[Request any](check func(*Guard, context.Context, *certs.Identity, Request) error) rule {
+	return func(g *Guard, ctx context.Context, who *certs.Identity, request any) error {
+		return check(g, ctx, who, request.(Request))
+	}
+}
+
+func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
+
+// holderRules are for hosts, and for users who have an API key. They let the caller act
+// as itself. What it may pin, add to and publish is for the shard to ask package grants,
+// because a retry must get its first answer whatever has happened to its grant since.
+var holderRules = map[string]rule{
+	api.RepositoryServicePinProcedure:          ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceListHoldsProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceHeartbeatProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceGetHoldProcedure:      ruleFor((*Guard).getsOwnHold),
+	api.RepositoryServiceReleaseProcedure:      ruleFor((*Guard).ofOwnHold),
+	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).registersItself),
+	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).listsOwnHolders),
+	api.RepositoryServiceSealProcedure:         ruleFor((*Guard).sealsHeldLayer),
+	api.RepositoryServiceGetLayerProcedure:     ruleFor((*Guard).getsHeldLayer),
+}
+
+// hostRules are the rest of a host's. It can neither list nor delete.
+var hostRules = map[string]rule{
+	api.RepositoryServiceGetSnapshotProcedure: ruleFor((*Guard).getsHeldSnapshot),
+	api.RepositoryServiceGetNameProcedure:     ruleFor((*Guard).getsHeldName),
+	api.RepositoryServiceGetTopologyProcedure: always,
+	api.AccessServiceGetCallerProcedure:       always,
+}
+
+// userRules keep a user to their namespaces.
+var userRules = map[string]rule{
+	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).readsNamespace),
+	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).readsSnapshot),
+	api.RepositoryServiceDeleteSnapshotProcedure: always, // the shard asks package grants, which saves a commit
+	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsName),
+	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsNames),
+	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsName),
+	api.RepositoryServiceGetTopologyProcedure:    always,
+	api.AccessServiceGetCallerProcedure:          always,
+	api.TenantServiceListNamespacesProcedure:     ruleFor((*Guard).listsNamespaces),
+	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),
+	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
+	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
+	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).changesSnapshot),
+}
+
+// ruleOf returns nil if the caller may never make the call.
+func ruleOf(who *certs.Identity, procedure string) rule {
+	holds := who.Role == certs.Host || who.Role == certs.User && who.IsKey
+	if rule := holderRules[procedure]; rule != nil && holds {
+		return rule
+	}
+	switch who.Role {
+	case certs.Node:
+		return always
+	case certs.Admin:
+		if isPublicCall(procedure) {
+			return always
+		}
+	case certs.Host:
+		return hostRules[procedure]
+	case certs.User:
+		return userRules[procedure]
+	}
+	return nil
+}
+
+// allow returns nil if who may make a call of this kind. It needs no request,
+// so a caller that is refused cannot make the node read or decode one.
+func (g *Guard) allow(who *certs.Identity, procedure string) error {
+	if err := g.authenticate(who); err != nil {
+		return err
+	}
+	if ruleOf(who, procedure) == nil {
+		return denied(who, "may not call %.100s", procedure)
+	}
+	return nil
+}
+
+// check returns nil if who may make this very call. It asks allow again,
+// because the credential may have been revoked while the request arrived.
+func (g *Guard) check(ctx context.Context, who *certs.Identity, procedure string, request any) error {
+	if err := g.allow(who, procedure); err != nil {
+		return err
+	}
+	if who.Role != certs.Node { // a node relays the caller that it has found
+		setCaller(request, who)
+	}
+	return ruleOf(who, procedure)(g, ctx, who, request)
+}
+
+// setCaller tells the shard who is calling, in place of whatever the request claims.
+// A test checks that it covers every request that has the field.
+func setCaller(request any, who *certs.Identity) {
+	switch req := request.(type) {
+	case *api.PinRequest:
+		req.Caller = callerOf(who)
+	case *api.AddLayersRequest:
+		req.Caller = callerOf(who)
+	case *api.SealRequest:
+		req.Caller = callerOf(who)
+	case *api.PublishRequest:
+		req.Caller = callerOf(who)
+	case *api.DeleteSnapshotRequest:
+		req.Caller = callerOf(who)
+	case *api.FenceHostRequest:
+		req.Caller = callerOf(who)
+	}
+}
+
+func callerOf(who *certs.Identity) *api.Caller {
+	return &api.Caller{
+		Credential: who.ID, Name: who.Name, Role: string(who.Role),
+		Read: who.ReadOnly, Write: who.Namespaces, SignsGrants: who.SignsGrants,
+	}
+}
+
+// checkReply is for the two calls that cannot be judged by their requests alone. It is
+// given a call's outcome, and returns the error for the caller.
+func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, reply any, failure error) error {
+	if req, ok := request.(*api.GetNameRequest); ok && who.Role == certs.Host && g.Grants.Required {
+		return g.checkNameOfHost(ctx, who, req, reply, failure)
+	}
+	if listing, ok := reply.(*api.ListNamesResponse); ok && who.Role == certs.User && failure == nil {
+		return g.keepToOwnNames(ctx, who, request.(*api.ListNamesRequest), listing)
+	}
+	return failure
+}

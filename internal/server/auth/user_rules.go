@@ -1,0 +1,156 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/apikey"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+const defaultNamespace = "default"
+
+func writable(who *certs.Identity) apikey.Scope { return who.Namespaces }
+
+func readable(who *certs.Identity) apikey.Scope { return slices.Concat(who.Namespaces, who.ReadOnly) }
+
+func inScope(who *certs.Identity, scope apikey.Scope, namespace string) error {
+	if !scope.Has(cmp.Or(namespace, defaultNamespace)) {
+		return denied(who, "may do that only in the namespaces %q", scope)
+	}
+	return nil
+}
+
+// nameInScope gives the names like "team/app:1" to the namespace "team". A name with no
+// slash is only for admins, and for those who have every namespace.
+func nameInScope(who *certs.Identity, scope apikey.Scope, name string) error {
+	namespace, _, hasSlash := strings.Cut(name, "/")
+	if hasSlash && scope.Has(namespace) || slices.Contains(scope, "*") {
+		return nil
+	}
+	return denied(who, "may do that only with names that start with one of %q and a slash", scope)
+}
+
+// snapshotInScope can look before the call, because a namespace never changes. An unknown
+// ID is refused, because it could be given to somebody's snapshot between the look and the call.
+func (g *Guard) snapshotInScope(ctx context.Context, who *certs.Identity, scope apikey.Scope, id string) error {
+	if slices.Contains(scope, "*") {
+		return nil
+	}
+	if _, err := ids.ParseSnapshot(id); err != nil {
+		return api.Errorf(api.InvalidArgument, "snapshot: %v", err)
+	}
+	found, err := g.catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
+	if err != nil {
+		return err
+	}
+	return inScope(who, scope, found.Namespace)
+}
+
+func (*Guard) readsNamespace(_ context.Context, who *certs.Identity, req interface{ GetNamespace() string }) error {
+	return inScope(who, readable(who), req.GetNamespace())
+}
+
+func (*Guard) changesNamespace(_ context.Context, who *certs.Identity, req interface{ GetNamespace() string }) error {
+	return inScope(who, writable(who), req.GetNamespace())
+}
+
+func (g *Guard) readsSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
+	return g.snapshotInScope(ctx, who, readable(who), req.GetSnapshot())
+}
+
+func (g *Guard) changesSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
+	return g.snapshotInScope(ctx, who, writable(who), req.GetSnapshot())
+}
+
+func (*Guard) getsName(_ context.Context, who *certs.Identity, req *api.GetNameRequest) error {
+	return nameInScope(who, readable(who), req.Name)
+}
+
+func (g *Guard) listsNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest) error {
+	if req.Snapshot != "" {
+		return g.snapshotInScope(ctx, who, readable(who), req.Snapshot)
+	}
+	if coversPrefix(readable(who), req.Prefix) {
+		return nil
+	}
+	return nameInScope(who, readable(who), req.Prefix)
+}
+
+// keepToOwnNames is needed because an admin can give a shared snapshot a name in any
+// namespace, and because the prefix of a pattern also matches names with no slash.
+// A page token is a name too, so a page must end on one that the user may see.
+func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest, listing *api.ListNamesResponse) error {
+	const largestPage = 1000
+	scope := readable(who)
+	isOthers := func(n *api.Name) bool { return nameInScope(who, scope, n.Name) != nil }
+	listing.Names = slices.DeleteFunc(listing.Names, isOthers)
+	for len(listing.Names) == 0 && listing.NextPageToken != "" {
+		next, err := g.catalog.ListNames(ctx, &api.ListNamesRequest{
+			Prefix: req.Prefix, Snapshot: req.Snapshot, PageSize: largestPage, PageToken: listing.NextPageToken,
+		})
+		if err != nil {
+			return err
+		}
+		listing.NextPageToken = next.NextPageToken
+		if i := slices.IndexFunc(next.Names, func(n *api.Name) bool { return !isOthers(n) }); i >= 0 {
+			listing.Names = next.Names[i : i+1] // one fits any page size
+			listing.NextPageToken = next.Names[i].Name
+		}
+	}
+	if listing.NextPageToken != "" {
+		listing.NextPageToken = listing.Names[len(listing.Names)-1].Name
+	}
+	return nil
+}
+
+// setsName needs the right to write to the snapshot too, because a name keeps its owner from deleting it.
+func (g *Guard) setsName(ctx context.Context, who *certs.Identity, req *api.SetNameRequest) error {
+	if err := nameInScope(who, writable(who), req.Name); err != nil || req.Snapshot == "" {
+		return err
+	}
+	return g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
+}
+
+func (*Guard) getsNamespace(_ context.Context, who *certs.Identity, req *api.GetNamespaceRequest) error {
+	if req.Fresh {
+		return denied(who, "may not ask for fresh usage")
+	}
+	return inScope(who, readable(who), req.Namespace)
+}
+
+// listsNamespaces narrows a request that asks for more than the user's own namespaces.
+func (*Guard) listsNamespaces(_ context.Context, who *certs.Identity, req *api.ListNamespacesRequest) error {
+	for _, namespace := range req.Namespaces {
+		if err := inScope(who, readable(who), namespace); err != nil {
+			return err
+		}
+	}
+	if len(req.Namespaces) > 0 || coversPrefix(readable(who), req.Prefix) {
+		return nil
+	}
+	own := writable(who)
+	if len(own) == 0 {
+		own = readable(who)
+	}
+	switch {
+	case len(own) > 0 && !slices.ContainsFunc(own, isPattern):
+		req.Namespaces = slices.Clone(own)
+	case len(own) == 1 && req.Prefix == "":
+		req.Prefix = strings.TrimSuffix(own[0], "*")
+	default:
+		return denied(who, "has the namespaces %q; list them by name, or by one prefix at a time", own)
+	}
+	return nil
+}
+
+func isPattern(entry string) bool { return strings.HasSuffix(entry, "*") }
+
+// coversPrefix reports whether a scope has every namespace that begins with a prefix.
+func coversPrefix(scope apikey.Scope, prefix string) bool {
+	return slices.ContainsFunc(scope, func(entry string) bool { return isPattern(entry) && apikey.Scope{entry}.Has(prefix) })
+}

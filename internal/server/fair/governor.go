@@ -1,0 +1,94 @@
+package fair
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+const (
+	// The governor takes a step after every few probes of the Go scheduler.
+	probeEvery    = 10 * time.Millisecond
+	probesPerStep = 5
+	// A call waits for the scheduler several times, so this much delay is already too much.
+	congestedAbove = 2 * time.Millisecond
+
+	// Recent use loses a quarter of its weight at each step, and is forgotten within about a second.
+	decay     = 0.75
+	forgotten = 0.01
+	// A caller whose recent use is below this, which is about 500 places a second, is never heavy.
+	leastHeavy = 100
+
+	maxFactor = 64
+)
+
+// A Governor makes the calls of a node's heaviest callers cost more places while the node is
+// short of CPU and lighter callers are using it. So a tenant may have the whole node while
+// that delays nobody, and a slow disk or network takes no places from anybody.
+// It is safe for concurrent use. A nil Governor changes nothing.
+type Governor struct {
+	mu     sync.Mutex
+	use    map[string]float64 // recent costs, by caller
+	heavy  float64            // the use from which a caller is heavy
+	factor float64            // by which a heavy caller's costs are multiplied
+}
+
+// NewGovernor returns a Governor. It does nothing without Run.
+func NewGovernor() *Governor { return &Governor{use: map[string]float64{}, factor: 1} }
+
+// weigh notes a call, and returns what it costs now.
+func (g *Governor) weigh(caller string, cost int) int {
+	if g == nil {
+		return cost
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.use[caller] += float64(cost)
+	if g.use[caller] < g.heavy {
+		return cost
+	}
+	return int(float64(cost) * g.factor)
+}
+
+// Run watches the scheduler until ctx ends.
+func (g *Governor) Run(ctx context.Context) {
+	for {
+		var worst time.Duration
+		for range probesPerStep {
+			due := time.Now().Add(probeEvery)
+			if !clock.Sleep(ctx, probeEvery) {
+				return
+			}
+			runtime.Gosched() // a goroutine that a timer wakes goes to the front, and this sends it to the back
+			worst = max(worst, time.Since(due))
+		}
+		g.step(worst > congestedAbove)
+	}
+}
+
+func (g *Governor) step(congested bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var most float64
+	for caller, use := range g.use {
+		most = max(most, use)
+		if use < forgotten {
+			delete(g.use, caller)
+		} else {
+			g.use[caller] = use * decay
+		}
+	}
+	g.heavy = max(most*decay/2, leastHeavy)
+	someoneIsLight := false
+	for _, use := range g.use {
+		someoneIsLight = someoneIsLight || use < g.heavy
+	}
+	if congested && someoneIsLight && most >= leastHeavy {
+		g.factor = min(2*g.factor, maxFactor)
+	} else {
+		g.factor = max(0.95*g.factor, 1)
+	}
+}

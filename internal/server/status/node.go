@@ -1,0 +1,79 @@
+package status
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/version"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+)
+
+// Describe says how this node is doing.
+func (o *Observer) Describe() *api.NodeStatus {
+	status := &api.NodeStatus{Url: o.URL, Version: version.String(), Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL)}
+	for _, p := range o.Health.Problems() {
+		status.Problems = append(status.Problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
+	}
+	return status
+}
+
+// view is empty with an engine that keeps no replicas on the nodes.
+func (o *Observer) view() cluster.View {
+	if replicated, ok := o.Engine.(interface{ View() cluster.View }); ok {
+		return replicated.View()
+	}
+	return cluster.View{}
+}
+
+// replicas describes only the node's own. The others' reports are older than
+// its own, so their age can hide some lag, but never make any up.
+func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
+	hosted := view.Nodes[self].Hosted
+	for _, shard := range slices.Sorted(maps.Keys(hosted)) {
+		r := hosted[shard]
+		if leader, _ := view.Leader(shard); leader == "" && r.State == cluster.Running && !r.Ready {
+			r.Why = "its shard has no leader; if that lasts, see `tidemark force-start --help`"
+		} else if r.Ready && r.Learner { // losing a voter now is as bad as if it were not there
+			r.Ready, r.Why = false, "it has caught up, and waits for its vote"
+		}
+		furthest := r.Commit
+		for _, node := range view.Nodes {
+			if node.Live {
+				furthest = max(furthest, node.Hosted[shard].Commit)
+			}
+		}
+		own = append(own, &api.ReplicaStatus{
+			Shard: uint32(shard), State: string(r.State), Why: r.Why, Ready: r.Ready, Lag: int64(furthest - r.Commit),
+		})
+	}
+	return own
+}
+
+// grants adds up the histograms of Pin and AddLayers, whatever their outcome.
+func grants(latency *prometheus.HistogramVec) (sum []*api.LatencyBucket) {
+	series := make(chan prometheus.Metric)
+	go func() {
+		latency.Collect(series)
+		close(series)
+	}()
+	for s := range series {
+		var m dto.Metric
+		if s.Write(&m) != nil || !slices.ContainsFunc(m.Label, namesGrant) {
+			continue
+		}
+		buckets := append(m.Histogram.Bucket, &dto.Bucket{CumulativeCount: m.Histogram.SampleCount})
+		for i, b := range buckets {
+			if i == len(sum) {
+				sum = append(sum, &api.LatencyBucket{UpToMs: 1000 * b.GetUpperBound()})
+			}
+			sum[i].Calls += int64(b.GetCumulativeCount())
+		}
+	}
+	return sum
+}
+
+func namesGrant(l *dto.LabelPair) bool { return l.GetValue() == "Pin" || l.GetValue() == "AddLayers" }

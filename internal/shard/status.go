@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// maxReferences bounds the references of one kind that are read for a layer.
+	maxReferences = 100
+	// maxWeighed bounds the holds that one call weighs.
+	maxWeighed = 5000
+)
+
+// ReadReferences reads some layers and their references.
+func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
+		f, reply := newForm("keepers"), &api.ReadReferencesResponse{}
+		for _, id := range req.Layers {
+			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer)))
+		}
+		return reply, f.err
+	})
+}
+
+func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.References {
+	k := inspect.ReadReferences(view.View, id, maxReferences)
+	reply := &api.References{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
+	if l, err := view.Layer(id); err == nil {
+		if reply.Relative.Layer = s.layerReply(l); l.State >= schema.Condemned {
+			reply.Relative.Deletion = deletionReply(inspect.DeletionOf(&l))
+		}
+	}
+	for _, snapshot := range k.Snapshots {
+		snapshot.Labels = nil
+		reply.Relative.Snapshots = append(reply.Relative.Snapshots, snapshotReply(snapshot))
+	}
+	for _, child := range k.Children {
+		reply.Children = append(reply.Children, child.String())
+	}
+	for _, shard := range k.Links {
+		reply.Links = append(reply.Links, uint32(shard))
+	}
+	return reply
+}
+
+// FindHolds reads holds whose holders are not known.
+func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
+		reply := &api.FindHoldsResponse{}
+		for _, h := range inspect.FindHolds(view.View, req.Serials) {
+			reply.Holds = append(reply.Holds, holdReply(h, ""))
+		}
+		return reply, nil
+	})
+}
+
+// ReadHolders reads holders by number, or the suspects. It runs on shard 0.
+func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
+		numbers, reply := req.Numbers, &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
+		if req.Suspects {
+			numbers = inspect.Suspects(view.View)
+			reply.Suspects = int64(len(numbers))
+		}
+		for _, h := range inspect.HoldersByNumber(view.View, numbers[:min(len(numbers), maxPage)]) {
+			reply.Holders[h.ID.Number] = holderReply(h)
+		}
+		return reply, nil
+	})
+}
+
+// WeighHolders says what some holders keep on this shard.
+func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
+		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
+		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
+		for i := range req.Numbers {
+			reply.Suspects = append(reply.Suspects, &api.Suspect{Holds: w.Holds[i], PinnedBytes: w.Bytes[i]})
+		}
+		if w.Cut {
+			reply.Incomplete = fmt.Sprintf("only %d holds were weighed", maxWeighed)
+		}
+		return reply, nil
+	})
+}
+
+// ListDeletions reads a page of the shard's record.
+func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
+	const tokenForm = "%d.%d"
+	f := newForm("list")
+	size := f.pageSize(req.PageSize)
+	var after inspect.Bookmark
+	if _, err := fmt.Sscanf(req.PageToken, tokenForm, &after.Due, &after.Serial); err != nil && req.PageToken != "" {
+		f.reject("page_token", "it is not from this listing; start again with none")
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListDeletionsResponse, error) {
+		deletions, next := inspect.Deletions(view.View, req.SinceUnixMs, after, size)
+		reply := &api.ListDeletionsResponse{}
+		for _, d := range deletions {
+			reply.Deletions = append(reply.Deletions, deletionReply(d))
+		}
+		if next != (inspect.Bookmark{}) {
+			reply.NextPageToken = fmt.Sprintf(tokenForm, next.Due, next.Serial)
+		}
+		return reply, nil
+	})
+}
+
+func deletionReply(d inspect.Deletion) *api.Deletion {
+	return &api.Deletion{Id: d.ID.String(), UnixMs: d.At, Size: d.Size, Why: d.Why, By: stored[api.Actor](d.By)}
+}

@@ -1,0 +1,254 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+const window = time.Hour
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A testCluster runs real shards in one goroutine, on a clock that only the test moves.
+type testCluster struct {
+	api.PeerServiceClient
+	t      testing.TB
+	now    int64 // the true time
+	nodes  []*testNode
+	holder string
+	tokens uint64
+	// around, if set, makes each call to a shard, or fails it.
+	around func(to *testNode, name string, call func() error) error
+}
+
+// A testNode leads one shard.
+type testNode struct {
+	*shard.Shard
+	cluster  *testCluster
+	rows     *memory.Shard
+	order    *arbiter.Order
+	reporter *tenants.Reporter
+	skew     int64
+}
+
+func (n *testNode) Wall() time.Time              { return time.UnixMilli(n.cluster.now + n.skew) }
+func (n *testNode) Monotonic() time.Duration     { return time.Duration(n.cluster.now) * time.Millisecond }
+func (n *testNode) Committed() catalog.Committed { return n.order.Committed() }
+
+func (n *testNode) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.Tx)) (err error) {
+	n.order.Decide(decide, func(answer error) { err = answer })
+	group := n.order.Cut()
+	n.order.Complete(group, group.Wait())
+	return err
+}
+
+func (n *testNode) do(decide func(*catalog.Tx)) {
+	must(0, n.Do(context.Background(), arbiter.Grant, decide))
+}
+
+// begin takes a new epoch, as after a failover.
+func (n *testNode) begin() {
+	n.order = must(arbiter.Begin(context.Background(), n.rows, arbiter.Settings{Shard: n.ID, Clock: n, TokenWindow: window, CachedRows: 64}))
+	n.reporter = tenants.NewReporter(tenants.ReportPage)
+	n.do(catalogtest.Own)
+}
+
+// forceStart starts the shard from old rows. It recovers, and no operator resumes it.
+func (n *testNode) forceStart(old *memory.Shard, era uint64) {
+	n.rows = old.Copy()
+	n.begin()
+	n.do(func(tx *catalog.Tx) {
+		recovery.NoteColdStart(tx, era)
+		recovery.EnterEra(tx, era)
+	})
+	n.begin()
+	n.do(func(tx *catalog.Tx) {
+		recovery.FinishScan(tx)
+		recovery.FinishRepair(tx, tx.State.Recovery.Version)
+	})
+}
+
+// report is a whole sweep of usage and policies.
+func (n *testNode) report() {
+	for more := true; more; {
+		var round *tenants.Round
+		n.do(func(tx *catalog.Tx) { round = n.reporter.Prepare(tx.Tenants(), nil, true) })
+		reply := must(n.cluster.nodes[0].ReportUsage(context.Background(), round.Report))
+		n.do(func(tx *catalog.Tx) { more = must(n.reporter.Accept(tx.Tenants(), round, reply)).More })
+	}
+}
+
+// fullStore has every object.
+type fullStore struct{ shard.Store }
+
+func (fullStore) Repository() ids.Repository { return "repository" }
+
+func (fullStore) PresignGet(schema.Layer) ([]store.Transfer, error) { return nil, nil }
+
+func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = true
+	}
+	return verdicts, nil
+}
+
+func newTestCluster(t testing.TB, shards int) *testCluster {
+	c := &testCluster{t: t, now: 1 << 41}
+	for id := range shards {
+		n := &testNode{cluster: c, rows: memory.New()}
+		n.Shard = &shard.Shard{ID: ids.Shard(id), Arbiter: n, Store: fullStore{}, Peers: c}
+		n.begin()
+		n.do(func(tx *catalog.Tx) { registry.Join(tx, "secret", shards, c.now-window.Milliseconds()) })
+		c.nodes = append(c.nodes, n)
+	}
+	c.holder = must(c.nodes[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "host", BootId: "boot"})).Holder
+	return c
+}
+
+// token is from a caller whose clock is off by skew.
+func (c *testCluster) token(skew int64) string {
+	c.tokens++
+	return ids.TokenAt(c.now+skew, 0, c.tokens).String()
+}
+
+func (c *testCluster) pass(d time.Duration) {
+	c.now += d.Milliseconds()
+	for _, n := range c.nodes {
+		n.do((*catalog.Tx).AdvanceHorizon)
+	}
+}
+
+func (c *testCluster) nodeOf(id string) *testNode {
+	shard, _ := ids.ShardOf(id)
+	return c.nodes[shard]
+}
+
+// publish puts a layer on any parent on a shard, and publishes it.
+func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.PublishRequest) (*api.Snapshot, error) {
+	ctx := c.t.Context()
+	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
+	add := &api.AddLayersRequest{Token: c.token(skew), Holder: c.holder, Parent: parent, Layers: []*api.LayerSpec{spec}}
+	var added *api.AddLayersResponse
+	var err error
+	if parent == "" || c.nodeOf(parent) == n {
+		added, err = n.AddLayers(ctx, add)
+	} else {
+		added, err = n.AddForwarded(ctx, &api.AddForwardedRequest{Request: add})
+	}
+	if err != nil {
+		return nil, err
+	}
+	req.Token = c.token(skew)
+	req.Holder = c.holder
+	req.Head = added.Hold.Layer
+	reply, err := n.Publish(ctx, req)
+	return reply.GetSnapshot(), err
+}
+
+// live lists the snapshots of the default namespace, behind the back of any fault.
+func (c *testCluster) live() map[string]schema.Snapshot {
+	all := map[string]schema.Snapshot{}
+	for _, n := range c.nodes {
+		found, _ := names.FindSnapshots(n.Committed().View, names.Query{Namespace: tenants.DefaultNamespace, Limit: 1 << 30})
+		for _, s := range found {
+			all[s.ID.String()] = s
+		}
+	}
+	return all
+}
+
+var errDown = errors.New("the shard is down")
+
+func send[Req, Reply any](n *testNode, name string, method func(*shard.Shard, context.Context, *Req) (*Reply, error), req *Req) (*Reply, error) {
+	var reply *Reply
+	call := func() (err error) {
+		reply, err = method(n.Shard, context.Background(), req)
+		return shard.Explain(err)
+	}
+	var err error
+	if around := n.cluster.around; around != nil {
+		err = around(n, name, call)
+	} else {
+		err = call()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (c *testCluster) ReadRetention(_ context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
+	return send(c.nodes[0], "ReadRetention", (*shard.Shard).ReadRetention, req)
+}
+
+func (c *testCluster) ListShardSnapshots(_ context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	return send(c.nodes[req.Shard], "ListShardSnapshots", (*shard.Shard).ListShardSnapshots, req)
+}
+
+func (c *testCluster) CheckKept(_ context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+	return send(c.nodes[req.Shard], "CheckKept", (*shard.Shard).CheckKept, req)
+}
+
+func (c *testCluster) DeleteDue(_ context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
+	return send(c.nodes[req.Shard], "DeleteDue", (*shard.Shard).DeleteDue, req)
+}
+
+func (c *testCluster) ClearSnapshots(_ context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
+	return send(c.nodes[0], "ClearSnapshots", (*shard.Shard).ClearSnapshots, req)
+}
+
+// The users' own calls between shards meet no faults.
+
+func (c *testCluster) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	reply, err := c.nodeOf(req.Layer).PinForLink(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	reply, err := c.nodeOf(req.Id).LookUpAge(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (c *testCluster) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	reply, err := c.nodeOf(req.Snapshot).PrepareSnapshot(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (c *testCluster) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	reply, err := c.nodes[0].ClearSnapshot(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (c *testCluster) worker(n *testNode, sizes Sizes) *Worker {
+	urls := []string{"0", "1", "2"}[:min(3, len(c.nodes))]
+	clockOf := func(url string) int64 { return c.nodes[url[0]-'0'].Wall().UnixMilli() }
+	self := urls[int(n.ID)%len(urls)]
+	clocks := Clocks{
+		Self: self, Own: func() int64 { return clockOf(self) }, Nodes: func() []string { return urls },
+		Remote: func(_ context.Context, url string) (int64, error) { return clockOf(url), nil },
+	}
+	return &Worker{Shard: n.ID, Arbiter: n, Cluster: c, Now: clocks.Now, Sizes: sizes, TokenWindow: window}
+}

@@ -1,0 +1,184 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	expireEvery = time.Second
+	// After a long pass over the rules, the worker rests this many times as long, but not
+	// above longestInterval. So listing a large namespace takes a bounded part of the cluster.
+	pauseFactor, longestInterval = 4, time.Hour
+	// problemAfter is how long retention fails before status says so.
+	problemAfter = 10 * time.Minute
+)
+
+// A Worker is retention for one epoch of a shard. It deletes the shard's own expired
+// snapshots. It also applies the rules of its share of the namespaces, on all shards. Two
+// workers may apply one rule at once, because neither ever deletes the newest that it sees.
+type Worker struct {
+	Shard   ids.Shard
+	Arbiter arbiter.Arbiter
+	Cluster Cluster
+	Now     func(context.Context) (int64, error) // see Clocks
+	Sizes   Sizes
+	// Interval is the least time between two passes over the rules, and between two looks at
+	// expired snapshots that were spared for their names.
+	Interval    time.Duration
+	TokenWindow time.Duration
+	Log         *slog.Logger
+
+	mu       sync.Mutex
+	failures [2]failure // of expiry, and of the rules
+}
+
+type failure struct {
+	first, last time.Time
+	err         error
+}
+
+// Run works until ctx ends.
+func (w *Worker) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { w.keepExpiring(ctx) })
+	wg.Go(func() { w.keepApplyingRules(ctx) })
+	wg.Wait()
+}
+
+func (w *Worker) keepExpiring(ctx context.Context) {
+	var after expiry.Position
+	began := time.Now()
+	for clock.Sleep(ctx, min(expireEvery, w.Interval)) {
+		if time.Since(began) > w.Interval {
+			after = expiry.Position{}
+			began = time.Now()
+		}
+		var err error
+		after, err = w.Expire(ctx, after)
+		w.note(ctx, &w.failures[0], err)
+	}
+}
+
+// Expire deletes the expired snapshots after a place in their list, and returns where it got to.
+func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Position, err error) {
+	defer panics.Recover("expire snapshots", &err)
+	view := w.Arbiter.Committed()
+	// This only spares an idle shard the calls below. The decision looks at the horizon itself.
+	passed := view.State().Horizon + w.TokenWindow.Milliseconds()
+	if len(expiry.Expired(view.View, after, passed, 1)) == 0 {
+		return after, view.Err()
+	}
+	now, err := w.Now(ctx)
+	if err != nil {
+		return after, err
+	}
+	var failure error
+	for {
+		expired := expiry.Expired(view.View, after, min(now, passed), w.Sizes.Batch)
+		if len(expired) == 0 || ctx.Err() != nil {
+			return after, cmp.Or(view.Err(), failure)
+		}
+		req := &api.DeleteDueRequest{Shard: uint32(w.Shard), NowUnixMs: now}
+		for _, e := range expired {
+			req.Snapshots = append(req.Snapshots, e.Snapshot.String())
+		}
+		// While shard 0 is down, snapshots that once had a name must not hold up the others.
+		_, err := call(ctx, w.Cluster.DeleteDue, req)
+		if state := view.State(); err != nil && state.WhyPaused() != "" {
+			return after, err
+		}
+		failure = cmp.Or(failure, err)
+		after = expired[len(expired)-1]
+	}
+}
+
+func (w *Worker) keepApplyingRules(ctx context.Context) {
+	// The first pass comes early, or a shard that often changes its leader would never have one.
+	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
+		began := time.Now()
+		w.note(ctx, &w.failures[1], w.ApplyRules(ctx))
+		interval = max(w.Interval, min(pauseFactor*time.Since(began), longestInterval))
+	}
+}
+
+// ApplyRules makes one pass over each of this shard's namespaces that has a rule.
+func (w *Worker) ApplyRules(ctx context.Context) (err error) {
+	defer panics.Recover("apply retention rules", &err)
+	namespaces, err := w.ownNamespaces()
+	if err != nil || len(namespaces) == 0 {
+		return err
+	}
+	now, err := w.Now(ctx)
+	if err != nil {
+		return err
+	}
+	var failure error
+	for _, namespace := range namespaces {
+		if err := Apply(ctx, w.Cluster, w.Sizes, namespace, now); err != nil && failure == nil {
+			failure = fmt.Errorf("the namespace %q: %w", namespace, err)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return failure
+}
+
+func (w *Worker) ownNamespaces() (own []string, _ error) {
+	view := w.Arbiter.Committed()
+	shards := uint32(max(view.State().Shards, 1))
+	for after := ""; ; {
+		namespaces, next := view.Usage().NamespacesWithRules(after, w.Sizes.Page)
+		for _, namespace := range namespaces {
+			if crc32.ChecksumIEEE([]byte(namespace))%shards == uint32(w.Shard) {
+				own = append(own, namespace)
+			}
+		}
+		if next == "" {
+			return own, view.Err()
+		}
+		after = next
+	}
+}
+
+func (w *Worker) note(ctx context.Context, f *failure, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil && f.err == nil {
+		f.first = time.Now()
+		if ctx.Err() == nil {
+			w.Log.Warn("retention is waiting, and will try again", "error", err)
+		}
+	}
+	f.last = time.Now()
+	f.err = err
+}
+
+// Problems says whether retention has been failing for long.
+func (w *Worker) Problems() []*api.Problem {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.failures {
+		if f.err != nil && f.last.Sub(f.first) > problemAfter {
+			return []*api.Problem{{
+				Kind:   "retention_waiting",
+				What:   fmt.Sprintf("retention has not been able to finish for %v: %v", f.last.Sub(f.first).Round(time.Minute), f.err),
+				Advice: "snapshots that are due stay until every shard that they depend on is up, and its collector runs",
+			}}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package mux
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+var errBadChain = errors.New("the node sent a malformed chain")
+
+// unpack spells a chain out, with four allocations in place of eight a layer.
+func unpack(p *api.PackedChain) ([]*api.Layer, error) {
+	n := len(p.Serials)
+	if len(p.Shards) != n || len(p.Kinds) != n || len(p.Sizes) != n || len(p.Sha256S) != n*sha256.Size {
+		return nil, errBadChain
+	}
+	if len(p.PartSizes) != 0 && len(p.PartSizes) != n {
+		return nil, errBadChain
+	}
+	type slot struct {
+		layer        api.Layer
+		spec         api.LayerSpec
+		id, sum, end int // in the text, where the key ends in the ID and the checksum follows
+	}
+	slots, buffer := make([]slot, n), make([]byte, 0, n*128)
+	var serial uint64
+	for i := range slots {
+		serial += uint64(p.Serials[i])
+		id := ids.Layer{Shard: ids.Shard(p.Shards[i]), Serial: serial}
+		buffer = ids.Repository(p.Repository).AppendPrefix(buffer, id.Shard, id.HashPrefix())
+		slots[i].id, buffer = len(buffer), id.Append(buffer)
+		slots[i].sum, buffer = len(buffer), hex.AppendEncode(buffer, p.Sha256S[i*sha256.Size:][:sha256.Size])
+		slots[i].end = len(buffer)
+	}
+	chain, text := make([]*api.Layer, n), string(buffer)
+	start, parent := 0, ""
+	for i := range slots {
+		s := &slots[i]
+		if int(p.Kinds[i]) >= len(p.KindNames) {
+			return nil, errBadChain
+		}
+		s.spec.Kind, s.spec.Size, s.spec.Sha256 = p.KindNames[p.Kinds[i]], p.Sizes[i], text[s.sum:s.end]
+		if len(p.PartSizes) > 0 {
+			s.spec.PartSize = p.PartSizes[i]
+		}
+		s.layer.Id, s.layer.Parent, s.layer.Key = text[s.id:s.sum], parent, text[start:s.sum]
+		s.layer.Spec, s.layer.State = &s.spec, api.LayerState_LAYER_STATE_SEALED
+		chain[i], start, parent = &s.layer, s.end, s.layer.Id
+	}
+	return chain, nil
+}

@@ -1,0 +1,320 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+const (
+	// A mux connection on which calls wait is pinged after one quiet tick, and given up
+	// after maxQuiet. One on which none wait sends nothing.
+	tick     = 500 * time.Millisecond
+	maxQuiet = 5
+
+	dialTimeout = 3 * time.Second
+	// After a dial fails, calls are made the plain way for a while. That is
+	// longer if something answered, such as a proxy that allows no upgrades.
+	pauseAfterFailure, pauseAfterRefusal = 250 * time.Millisecond, 10 * time.Second
+)
+
+var (
+	errSilent  = errors.New("the node does not answer pings")
+	errRefused = errors.New("the upgrade was refused")
+	errGarbled = errors.New("the reply is garbled")
+	errClosed  = errors.New("the client is closed")
+)
+
+// A Client makes calls to one node: the busy ones on a mux connection whenever it has
+// one, and the rest the plain way. No call waits for the first dial.
+type Client struct {
+	api.RepositoryServiceClient
+	api.AdminServiceClient
+	api.TenantServiceClient
+	api.PeerServiceClient
+	url  string
+	http connect.HTTPClient
+
+	current atomic.Pointer[mux]
+	mu      sync.Mutex
+	dialing bool // or resting after it
+	closed  bool
+	// replaced is closed when a mux connection that has ended has a successor, or is refused
+	// one. It is nil at other times. Meanwhile a plain call needs the one place in plainTurn.
+	replaced  chan struct{}
+	plainTurn chan struct{}
+}
+
+// NewClient returns a client for the node at url. For a mux connection, httpClient must
+// speak HTTP/1.1.
+func NewClient(url string, httpClient connect.HTTPClient) *Client {
+	c := NewHostClient(url, httpClient)
+	c.AdminServiceClient = c.Admin()
+	c.TenantServiceClient = c.Tenants()
+	c.PeerServiceClient = api.NewPeerServiceClient(httpClient, url, noGzip)
+	return c
+}
+
+// NewHostClient is NewClient for RepositoryService alone. It takes a third of the memory.
+func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
+	return &Client{RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip), url: url, http: httpClient, plainTurn: make(chan struct{}, 1)}
+}
+
+// Admin returns a new client of the same node's AdminService.
+func (c *Client) Admin() api.AdminServiceClient {
+	return api.NewAdminServiceClient(c.http, c.url, noGzip)
+}
+
+// Tenants returns a new client of the same node's TenantService.
+func (c *Client) Tenants() api.TenantServiceClient {
+	return api.NewTenantServiceClient(c.http, c.url, noGzip)
+}
+
+var noGzip = connect.WithAcceptCompression("gzip", nil, nil)
+
+// Close ends the mux connection, and the calls on it.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.stopWaiting()
+	if t := c.current.Swap(nil); t != nil {
+		t.end(errClosed)
+	}
+}
+
+// A Listener is a call's context that wants to know of a relay, as
+// api.LeaderHeader would tell it.
+type Listener interface {
+	RelayedTo(leader string)
+}
+
+func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
+	t := c.current.Load()
+	for ; t == nil; t = c.current.Load() {
+		replaced := c.startDial()
+		if replaced == nil {
+			return plain(ctx, req)
+		}
+		// Mux connections end when a node is overloaded. If each of their calls then opened
+		// a connection of its own, the node would never recover.
+		select {
+		case c.plainTurn <- struct{}{}:
+			defer func() { <-c.plainTurn }()
+			c.startDial() // the last one may have failed while this call waited
+			return plain(ctx, req)
+		case <-replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	number, answer := t.expect()
+	if t.send(number, method, nil, any(req).(proto.Message)) != nil {
+		t.forget(number)
+		return plain(ctx, req) // which will say what is wrong with the request
+	}
+	select {
+	case f := <-answer:
+		defer f.done()
+		if f.kind == replyTooLarge { // such as the URLs of a chain of very large layers
+			return plain(ctx, req)
+		}
+		reply := new(Reply)
+		if err := decodeReply(ctx, f, any(reply).(proto.Message)); err != nil {
+			return nil, err
+		}
+		return reply, nil
+	case <-t.ended:
+		return nil, fmt.Errorf("the trunk to %s has ended: %w", c.url, t.err)
+	case <-ctx.Done():
+		// The call goes on waiting, so that watch finds a silence however
+		// soon its callers give up.
+		_ = t.send(number, abandon, nil, nil) // an empty frame can always be made
+		return nil, ctx.Err()
+	}
+}
+
+func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
+	payload := *f.payload
+	if f.kind > failedElsewhere || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
+		return errGarbled
+	}
+	leader, body := payload[2:2+int(be.Uint16(payload))], payload[2+int(be.Uint16(payload)):]
+	if listener, ok := ctx.(Listener); ok && len(leader) > 0 {
+		listener.RelayedTo(string(leader))
+	}
+	if f.kind == succeeded {
+		return proto.Unmarshal(body, reply)
+	}
+	reason, message, _ := strings.Cut(string(body), ": ")
+	if f.kind == failedElsewhere {
+		return api.Elsewhere("%s", message)
+	}
+	return api.Errorf(api.Reason(reason), "%s", message)
+}
+
+// startDial returns c.replaced.
+func (c *Client) startDial() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dialing || c.closed {
+		return c.replaced
+	}
+	c.dialing = true
+	go func() {
+		if err := c.connect(); errors.Is(err, errRefused) {
+			c.mu.Lock()
+			c.stopWaiting()
+			c.mu.Unlock()
+			time.Sleep(pauseAfterRefusal)
+		} else if err != nil {
+			time.Sleep(pauseAfterFailure)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.dialing = false
+	}()
+	return c.replaced
+}
+
+// stopWaiting wakes the calls that wait for a new mux connection. The caller holds c.mu.
+func (c *Client) stopWaiting() {
+	if c.replaced != nil {
+		close(c.replaced)
+		c.replaced = nil
+	}
+}
+
+// connect dials, and returns when the mux connection has ended.
+func (c *Client) connect() error {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel() // an upgraded connection outlives its request's context
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+Path, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", protocol)
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return err
+	}
+	conn, ok := resp.Body.(io.ReadWriteCloser)
+	if !ok || resp.StatusCode != http.StatusSwitchingProtocols {
+		if resp.Body.Close(); resp.StatusCode >= http.StatusInternalServerError {
+			return errors.New(resp.Status)
+		}
+		return errRefused
+	}
+	return c.use(&mux{line: newLine(conn, conn), waiting: map[uint32]chan frame{}})
+}
+
+// use sends calls on a mux connection from its first answer to its end. A proxy may
+// let the upgrade through, and nothing after it.
+func (c *Client) use(t *mux) error {
+	pong := t.ping()
+	go func() { t.end(t.deliver()) }()
+	select {
+	case <-pong:
+	case <-t.ended:
+		return t.err
+	}
+	c.mu.Lock()
+	if c.current.Store(t); c.closed {
+		t.end(errClosed)
+	}
+	c.stopWaiting()
+	c.mu.Unlock()
+	<-t.ended
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.replaced = make(chan struct{})
+	}
+	c.current.Store(nil)
+	return nil
+}
+
+// A mux is the client's end of a line.
+type mux struct {
+	*line
+	quiet atomic.Int32 // ticks for which calls have waited and nothing has come
+
+	calls   sync.Mutex
+	last    uint32
+	waiting map[uint32]chan frame
+	watched bool // watch is due to run
+}
+
+func (t *mux) expect() (uint32, chan frame) {
+	answer := make(chan frame, 1)
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	t.last++
+	t.waiting[t.last] = answer
+	if !t.watched {
+		t.watched = true
+		time.AfterFunc(tick, t.watch)
+	}
+	return t.last, answer
+}
+
+// forget returns the channel of a call that still waited, or nil.
+func (t *mux) forget(number uint32) chan frame {
+	t.calls.Lock()
+	defer t.calls.Unlock()
+	answer := t.waiting[number]
+	delete(t.waiting, number)
+	return answer
+}
+
+func (t *mux) deliver() error {
+	for {
+		f, err := t.read()
+		if err != nil {
+			return err
+		}
+		t.quiet.Store(0)
+		if answer := t.forget(f.call); answer != nil {
+			answer <- f
+		}
+	}
+}
+
+// watch ends a mux connection that a partition has left dead. TCP would take minutes. It
+// runs once a tick for as long as calls wait.
+func (t *mux) watch() {
+	t.calls.Lock()
+	waiting := len(t.waiting) > 0
+	t.watched = waiting
+	t.calls.Unlock()
+	if !waiting {
+		return
+	}
+	if t.quiet.Add(1) > maxQuiet {
+		t.end(errSilent)
+		return
+	}
+	t.ping()
+	time.AfterFunc(tick, t.watch)
+}
+
+func (t *mux) ping() <-chan frame {
+	number, pong := t.expect()
+	_ = t.send(number, ping, nil, nil) // an empty frame can always be made
+	return pong
+}

@@ -1,0 +1,355 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/transport/limit"
+)
+
+// Services are what a node answers calls with.
+type Services interface {
+	api.RepositoryServiceHandler
+	api.PeerServiceHandler
+}
+
+// A Wrapper runs each call that comes with these headers, and returns the URL
+// of the node that it was relayed to, if any. It is the mux connection's interceptor.
+type Wrapper func(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error)
+
+// A Handler accepts mux connections. Closing an http.Server does not end them; ending
+// its BaseContext does.
+type Handler struct {
+	wrap    Wrapper
+	allow   Allow
+	check   Check
+	methods [methods]method
+	// idle reaches the goroutines that wait for a call. All sessions share them.
+	idle chan job
+}
+
+// An Allow may delay or refuse a call before its request, which has so many bytes, is
+// read. Either way, done is given the call's outcome. For a frame that is no
+// call the procedure is empty, and done is not called.
+type Allow func(procedure string, size int) (done func(error), err error)
+
+// A Check makes a call, once its request is decoded, unless it refuses the request or the reply.
+type Check func(ctx context.Context, procedure string, request any, call func() (reply any, err error)) error
+
+func allowAll(string, int) (done func(error), err error) { return func(error) {}, nil }
+
+// Checking returns a handler like h, whose calls must pass allow and check.
+func (h *Handler) Checking(allow Allow, check Check) *Handler {
+	return &Handler{wrap: h.wrap, allow: allow, check: check, methods: h.methods, idle: h.idle}
+}
+
+type method struct {
+	procedure string
+	input     protoreflect.MessageDescriptor
+	call      func(ctx context.Context, request []byte, check Check) (proto.Message, error)
+}
+
+// NewHandler returns a handler to mount at Path.
+func NewHandler(s Services, wrap Wrapper) *Handler {
+	return &Handler{wrap: wrap, allow: allowAll, idle: make(chan job), methods: [methods]method{
+		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
+		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
+		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
+		publish:        serve(api.RepositoryServicePublishProcedure, s.Publish),
+		deleteSnapshot: serve(api.RepositoryServiceDeleteSnapshotProcedure, s.DeleteSnapshot),
+		seal:           serve(api.RepositoryServiceSealProcedure, s.Seal),
+		getLayer:       serve(api.RepositoryServiceGetLayerProcedure, s.GetLayer),
+		getSnapshot:    serve(api.RepositoryServiceGetSnapshotProcedure, s.GetSnapshot),
+		heartbeat:      serve(api.RepositoryServiceHeartbeatProcedure, s.Heartbeat),
+		addForwarded:   serve(api.PeerServiceAddForwardedProcedure, s.AddForwarded),
+		pinForLink:     serve(api.PeerServicePinForLinkProcedure, s.PinForLink),
+		releaseLink:    serve(api.PeerServiceReleaseLinkProcedure, s.ReleaseLink),
+		getName:        serve(api.RepositoryServiceGetNameProcedure, s.GetName),
+		getTopology:    serve(api.RepositoryServiceGetTopologyProcedure, s.GetTopology),
+	}}
+}
+
+func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
+	input := any(new(Req)).(proto.Message).ProtoReflect().Descriptor()
+	return method{procedure, input, func(ctx context.Context, request []byte, check Check) (proto.Message, error) {
+		req := new(Req)
+		if err := proto.Unmarshal(request, any(req).(proto.Message)); err != nil {
+			return nil, api.Errorf(api.InvalidArgument, "request: %v", err)
+		}
+		if check == nil {
+			return call(ctx, req)
+		}
+		var reply Reply
+		err := check(ctx, procedure, req, func() (_ any, err error) {
+			reply, err = call(ctx, req)
+			return reply, err
+		})
+		return reply, err
+	}}
+}
+
+// CallTimeout ends a call whose client would wait for ever.
+const CallTimeout = 20 * time.Second
+
+// workerLife is how long a goroutine waits for another call. Using it again
+// saves growing a new stack, and ending it frees what a burst has left behind.
+const workerLife = 5 * time.Second
+
+// stallTimeout is how long a client may take to send the rest of a frame, or to
+// read one write's worth of replies. A mux connection that is merely idle stays open.
+const stallTimeout = 20 * time.Second
+
+// maxPaidFrames is more than a client abandons at once when a shard fails over.
+const maxPaidFrames = 4096
+
+// A timedConn fails a write that stalls.
+type timedConn struct{ net.Conn }
+
+func (c timedConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if req.Header.Get("Upgrade") != protocol {
+		http.Error(w, "this node speaks "+protocol, http.StatusUpgradeRequired)
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, "a trunk needs HTTP/1.1", http.StatusUpgradeRequired)
+		return
+	}
+	s := h.newSession(newLine(timedConn{conn}, buffered), req.Header)
+	s.account = limit.AccountOf(req.Context())
+	if _, err := s.conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
+		s.end(err)
+	}
+	s.serve(req.Context())
+}
+
+// A session is the node's end of a line.
+type session struct {
+	*Handler
+	*line
+	header http.Header
+	// paidFrames belongs to the goroutine that reads.
+	paidFrames int
+
+	calls   sync.Mutex
+	running map[uint32]context.CancelFunc
+}
+
+type job struct {
+	frame
+	session  *session
+	ctx      context.Context
+	reserved int         // in the caller's account
+	ended    func(error) // from Allow
+}
+
+func (h *Handler) newSession(l *line, header http.Header) *session {
+	return &session{Handler: h, line: l, header: header, running: map[uint32]context.CancelFunc{}}
+}
+
+// serve answers calls until the line or ctx ends, and then cancels the rest.
+func (s *session) serve(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
+	for {
+		if err := s.receive(); err != nil {
+			s.end(err)
+			break
+		}
+	}
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	for _, cancel := range s.running {
+		cancel()
+	}
+}
+
+// receive deals with one frame. It returns an error only if the line must end.
+func (s *session) receive() error {
+	f, size, err := s.readHeader()
+	if err != nil {
+		return err
+	}
+	if size > s.reader.Buffered() {
+		stalled := time.AfterFunc(stallTimeout, func() { s.end(errStalled) })
+		defer stalled.Stop()
+	}
+	switch {
+	case f.kind >= methods:
+		return errors.ErrUnsupported
+	case f.kind == ping:
+		err = s.send(f.call, succeeded, nil, nil)
+	case f.kind == abandon:
+		s.abandon(f.call)
+	default:
+		return s.receiveCall(f, size)
+	}
+	if err != nil {
+		return err
+	}
+	s.paceControlFrame(size)
+	_, err = s.reader.Discard(size)
+	return err
+}
+
+// paceControlFrame slows a flood of pings or abandons. Each call pays for one such frame.
+func (s *session) paceControlFrame(size int) {
+	if s.paidFrames > 0 && size == 0 {
+		s.paidFrames--
+		return
+	}
+	_, _ = s.allow("", size) // there is nothing to refuse
+}
+
+func (s *session) abandon(call uint32) {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	if cancel, running := s.running[call]; running {
+		cancel()
+	}
+}
+
+// receiveCall skips the request of a call that is refused, so that it costs no memory.
+func (s *session) receiveCall(f frame, size int) error {
+	procedure := s.methods[f.kind].procedure
+	reserved := limit.CallCost(procedure) + size
+	ended, refusal := s.allow(procedure, size)
+	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
+	if refusal == nil {
+		refusal = s.account.ReserveFor(procedure, reserved)
+	}
+	if refusal != nil {
+		ended(refusal)
+		if s.reply(f.call, "", nil, refusal) {
+			go s.flush(true)
+		}
+		_, err := s.reader.Discard(size)
+		return err
+	}
+	var err error
+	f.payload, err = s.readPayload(size)
+	if err == nil {
+		err = s.dispatch(job{frame: f, session: s, reserved: reserved, ended: ended})
+	}
+	if err != nil {
+		s.account.Release(reserved)
+	}
+	return err
+}
+
+func (s *session) dispatch(j job) error {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	if _, running := s.running[j.call]; running {
+		return errors.ErrUnsupported
+	}
+	// The calls have no parent context, whose lock they would all contend for.
+	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), CallTimeout)
+	select {
+	case s.idle <- j:
+	default:
+		go work(j, s.idle)
+	}
+	return nil
+}
+
+func work(j job, more <-chan job) {
+	for retire := time.After(workerLife); ; {
+		j.session.answer(j)
+		select {
+		case j = <-more:
+		case <-retire:
+			return
+		}
+	}
+}
+
+func (s *session) run(j job) (reply proto.Message, leader string, err error) {
+	m := s.methods[j.kind]
+	defer s.finish(j)
+	defer panics.Recover(m.procedure, &err)
+	request := *j.payload
+	cost, err := limit.DecodingCost(m.procedure, len(request), limit.ProtoValues(request, m.input))
+	if err != nil {
+		return nil, "", err
+	}
+	if err := s.account.ReserveFor(m.procedure, cost); err != nil {
+		return nil, "", err
+	}
+	defer s.account.Release(cost)
+	leader, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
+		reply, err = m.call(ctx, request, s.check)
+		return err
+	})
+	return reply, leader, err
+}
+
+func (s *session) finish(j job) {
+	j.done()
+	s.account.Release(j.reserved)
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	s.running[j.call]()
+	delete(s.running, j.call)
+}
+
+// answer writes the reply itself, unless another goroutine is already writing.
+func (s *session) answer(j job) {
+	reply, leader, err := s.run(j)
+	j.ended(err)
+	if s.reply(j.call, leader, reply, err) {
+		s.flush(s.busy())
+	}
+}
+
+func (s *session) busy() bool {
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	return len(s.running) > 0
+}
+
+// reply queues a reply, and reports whether the caller must call flush.
+func (s *session) reply(call uint32, leader string, reply proto.Message, err error) (mustFlush bool) {
+	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(leader))), leader...)
+	if err == nil {
+		mustFlush, err = s.queue(call, succeeded, prefix, reply)
+		if err == nil {
+			return mustFlush
+		}
+	}
+	kind, message := failed, string(api.Unavailable)+": "+err.Error()
+	if _, stated := api.StatedReason(err); stated {
+		ce, _ := errors.AsType[*connect.Error](err)
+		if message = ce.Message(); api.IsElsewhere(err) {
+			kind = failedElsewhere
+		}
+	}
+	if errors.Is(err, errTooLarge) {
+		kind = replyTooLarge
+	}
+	if len(message) > maxMessage {
+		message = strings.ToValidUTF8(message[:maxMessage], "") + "..."
+	}
+	mustFlush, err = s.queue(call, kind, append(prefix, message...), nil)
+	if err != nil {
+		s.end(err)
+	}
+	return mustFlush
+}

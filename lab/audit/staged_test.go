@@ -1,0 +1,242 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// These tests stage, with no load, the forced starts that once broke a promise.
+
+// staged starts a cluster that has three templates, and nothing under way.
+func staged(t *testing.T, o local.Options) (*forcing, *job) {
+	a := &audit{}
+	also := o.Configure
+	o.Configure = func(i int, c *config.Node) {
+		c.Testing.RecordEvery = time.Second // a forced shard waits for three periods
+		if also != nil {
+			also(i, c)
+		}
+	}
+	a.start(t, o)
+	f := a.newForcing()
+	return f, &job{churn: f.churn, holder: f.holders[0]}
+}
+
+// lose forces one shard from a log that lacks some work, and just that. The others keep all their disks.
+func (f *forcing) lose(shard string, work func()) {
+	nodes := f.cluster.Nodes()
+	f.flush()
+	cut := f.cutOff(nodes, func() {})
+	work()
+	f.flush() // a late retry would do the work again
+	nodes[1].Kill()
+	nodes[2].Kill()
+	f.force(nodes[0], cut, []string{shard})
+	f.cluster.Stores()[0].Thaw()
+	f.startNodes()
+}
+
+// forkUntil makes children until one is on a shard that will do, and deletes the others.
+func (j *job) forkUntil(parent *link, willDo func(shard string) bool) (child saved) {
+	var others []saved
+	j.await("a child is forwarded", func() (ok bool) {
+		if child, ok = j.extend(parent, 1); ok && !willDo(shardOf(child.head.id)) {
+			others, ok = append(others, child), false
+		}
+		return ok
+	})
+	each(others, func(s saved) { j.remove(s.id) })
+	return child
+}
+
+// collect gives the collector time to do its worst, and looks at what is left.
+func (f *forcing) collect() {
+	f.flush()
+	time.Sleep(5 * time.Second)
+	f.takeStock()
+}
+
+// TestForcedStartOfAParentsShard loses the hold of another shard's link. That
+// shard lost nothing, so its snapshot alone must keep the parent.
+func TestForcedStartOfAParentsShard(t *testing.T) {
+	f, j := staged(t, local.Options{})
+	parent, child := f.templates[0], saved{}
+	home := shardOf(parent.head.id)
+	f.lose(home[1:], func() { child = j.forkUntil(parent.head, func(shard string) bool { return shard != home }) })
+	f.recover()
+	f.dropAll("", "none") // the holds that the operator took
+	f.remove(parent.id)
+	f.collect()
+	f.askWhoKeeps(parent.head.id, []string{child.id})
+	f.finish(t)
+}
+
+// TestForcedStartOfAChildsShard loses a link. The parent must stay for the
+// forgotten child's VM until the resume, and then go.
+func TestForcedStartOfAChildsShard(t *testing.T) {
+	f, j := staged(t, local.Options{})
+	parent := f.templates[0]
+	other := map[string]string{"l0": "1", "l1": "2", "l2": "0"}[shardOf(parent.head.id)]
+	f.lose(other, func() {
+		j.forkUntil(parent.head, func(shard string) bool { return shard[1:] == other })
+		f.remove(parent.id)
+	})
+	f.recover()
+	f.finish(t, doubtful)
+}
+
+// TestForcedStartThatLosesASeal keeps a parent, but not its publication. It is
+// then published again, and a new child on the orphan's shard must keep it.
+func TestForcedStartThatLosesASeal(t *testing.T) {
+	f, j := staged(t, local.Options{})
+	var draft granted
+	var parent *link
+	var orphan, again saved
+	f.await("the parent is uploaded", func() (ok bool) {
+		var contents []string
+		draft, parent, contents, ok = j.add(nil, 1)
+		j.upload(draft, contents)
+		return ok
+	})
+	publish := func() (ok bool) { again, ok = j.save(parent, ""); return ok }
+	f.lose(shardOf(parent.id)[1:], func() {
+		f.await("the parent is published", publish)
+		orphan = j.forkUntil(parent, func(shard string) bool { return shard != shardOf(parent.id) })
+	})
+	f.recover()
+	f.expect("forced", "the orphan is dropped", f.call("GetSnapshot", fields{"snapshot": orphan.id}, nil), "snapshot_deleted")
+
+	f.await("the parent is published again", publish)
+	child := j.forkUntil(parent, func(shard string) bool { return shard == shardOf(orphan.head.id) })
+	f.remove(again.id)
+	f.release(draft.Hold.ID)
+	f.collect()
+	f.askWhoKeeps(parent.id, []string{child.id})
+	f.finish(t, doubtful)
+}
+
+// TestForcedStartAndNewShards forces shard 0 from a log that lacks a whole shard, whose
+// child must keep its parent. A holder that was forgotten too then holds only on a later shard.
+func TestForcedStartAndNewShards(t *testing.T) {
+	f, j := staged(t, local.Options{Configure: func(i int, c *config.Node) { c.Shards = max(3, i+1) }})
+	on := func(shard string) func(string) bool { return func(s string) bool { return s == shard } }
+	grow := func(shards int) {
+		_, err := f.cluster.AddNode()
+		f.local(err)
+		f.await("a shard is added", func() bool { return len(f.status().Shards) == shards })
+	}
+	parent, child, forgotten := j.forkUntil(nil, on("l0")), saved{}, job{churn: f.churn}
+	f.lose("0", func() {
+		grow(4)
+		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
+	})
+	f.recover()
+	f.dropAll("", "none") // the holds that the operator took
+	f.remove(parent.id)
+	f.collect()
+	f.askWhoKeeps(parent.head.id, []string{child.id})
+
+	grow(5)
+	j.holder = f.register("newcomer", "1")
+	s := j.forkUntil(nil, on("l4"))
+	if s.head != nil { // or else the timeout has run out, and the record says where
+		f.await("the forgotten holder pins", func() (ok bool) { _, ok = forgotten.pin(s.id, s.head); return ok })
+	}
+	f.finish(t)
+}
+
+// TestForcedStartThatLosesAHost forces shard 0, twice, from logs that lack a host's
+// registration. Hosts have credentials of their own.
+func TestForcedStartThatLosesAHost(t *testing.T) {
+	f, j := staged(t, local.Options{Secure: true, Configure: func(_ int, c *config.Node) { c.Access.Grants = false }})
+	var s saved
+	f.await("a snapshot is on another shard", func() (ok bool) {
+		s, ok = j.extend(nil, 1)
+		return ok && shardOf(s.id) != "s0"
+	})
+	bearers := map[string]bearer{}
+	for _, host := range []string{"old", "first", "first-newcomer", "second", "second-newcomer"} {
+		bearers[host] = f.issue(t, "host", host)
+	}
+	as := func(host, method string, req fields, reply any) (reason string) {
+		f.until(func() bool {
+			reason = f.try(bearers[host].https, 5*time.Second, pick(f.nodes), method, req, reply)
+			return reason != noAnswer
+		})
+		return reason
+	}
+	// boot registers a host, which then pins.
+	boot := func(host string) event {
+		var reply struct {
+			Holder string
+			Hold   hold
+		}
+		f.expect("forced", "a host registers", as(host, "RegisterHost", fields{"host": host, "bootId": "1"}, &reply), "")
+		e := f.begin(event{Op: "hold", Token: token(), Holder: reply.Holder, Layer: s.head.id, Got: s.head.id})
+		e.Err = as(host, "Pin", fields{"token": e.Token, "holder": e.Holder, "layer": e.Layer}, &reply)
+		e.Hold = reply.Hold.ID
+		return f.end(e)
+	}
+	lives := []event{boot("old")}
+	f.note(event{Op: "register", Holder: lives[0].Holder})
+	for _, host := range []string{"first", "second"} {
+		var lost event
+		f.lose("0", func() { lost = boot(host) })
+		f.note(event{Op: "register", Holder: lost.Holder})
+		f.recover()
+		f.expect("forced", "a host that was kept has its ID", boot("old").Holder, lives[0].Holder)
+		lives = append(lives, lost)
+		for _, host := range []string{host, host + "-newcomer"} {
+			fresh := boot(host)
+			f.note(event{Op: "register", Name: churned, Holder: fresh.Holder})
+			lives = append(lives, fresh)
+		}
+		for _, life := range lives[:len(lives)-1] {
+			f.expect("trespass", "a newcomer releases another's hold", as(host+"-newcomer", "Release", fields{"hold": life.Hold}, nil), denied)
+			f.expect("trespass", "a newcomer fences another", as(host+"-newcomer", "FenceHost", fields{"holder": life.Holder}, nil), denied)
+		}
+		// The forgotten holder is found by its hold, and fenced by the ID that is listed.
+		nameless := slices.DeleteFunc(list[holder](f.audit, "ListHolders", "holders", fields{}), func(h holder) bool { return h.Host != "" || h.Fenced })
+		f.expect("forced", "holders with no host", len(nameless), 1)
+		for _, h := range nameless {
+			f.expect("forced", "a forgotten holder keeps its hold", f.holds(h.ID), []string{lost.Hold})
+			f.note(event{Op: "fence", Holder: lost.Holder})
+			f.must("FenceHost", fields{"holder": h.ID}, nil)
+			f.await("its hold ends", func() bool { return f.holds(lost.Holder) == nil })
+		}
+	}
+	f.remove(s.id)
+	f.collect()
+	f.finish(t, "trespass")
+}
+
+// TestForcedStartThatLosesASilentHost has a holder that shard 0 has forgotten
+// send a heartbeat, and fall silent. The agent must still be run.
+func TestForcedStartThatLosesASilentHost(t *testing.T) {
+	a := startWatched(t, config.EngineRaft, 0)
+	f := a.newForcing()
+	var living []string
+	for i := range 6 { // so that the silent are few
+		living = append(living, a.register(fmt.Sprint("living", i), "1"))
+	}
+	var forgotten string
+	f.lose("0", func() { forgotten = a.register("forgotten", "1") })
+	f.recover()
+	a.beat(forgotten)
+	a.beat(a.register(dying, "1")) // its number is higher, so its turn comes after the other's
+	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
+		if each(living, a.beat); time.Since(began) > time.Minute {
+			t.Fatal("the silent host was not fenced")
+		}
+	}
+	for _, e := range a.soFar().of("agent") {
+		if e.Name != dying {
+			t.Errorf("the agent was run for %s, of host %q", e.Holder, e.Name)
+		}
+	}
+}

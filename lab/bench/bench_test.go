@@ -1,0 +1,185 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/worker"
+)
+
+// small is the standard workload, shrunk until all of it happens within seconds.
+func small(t *testing.T) Options {
+	w := worker.Standard()
+	w.Holders, w.Holds = 6, 40
+	w.HoldFor = worker.Range{Min: 100 * time.Millisecond, Max: 500 * time.Millisecond}
+	w.LiveFor = worker.Range{Min: 200 * time.Millisecond, Max: time.Second}
+	w.ReplayAfter = time.Second
+	return Options{
+		Local: local.Options{Binary: localtest.LabBinary(t)}, Layers: 15_000, WorkingSet: 100,
+		Workload: w, Workers: 2, Rate: 80, Warmup: time.Second, Duration: 6 * time.Second,
+		Part: 1, Parts: 1, Progress: t.Output(),
+	}
+}
+
+// given returns options for a cluster that has been loaded.
+func given(t *testing.T) (Options, *local.Cluster) {
+	cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) { c.Testing.Filler = true }})
+	o := small(t)
+	o.ClusterFile = cluster.Path()
+	if err := Load(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
+	return o, cluster
+}
+
+func mustRun(t *testing.T, o Options) *Record {
+	t.Helper()
+	record, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record.Result.Print(t.Output())
+	return record
+}
+
+func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
+	o := small(t)
+	o.Local.Stores, o.Local.Shards, o.Scenario = 2, 2, Deep(1)
+	o.Workload.Clients = o.Workload.Holders
+	o.Workload.HotShare = 0.2
+	o.Workload.HotByName = true
+	r := mustRun(t, o).Result
+	if r.Violations > 0 || r.NeverReclaimed > 0 || r.Scenario == nil {
+		t.Errorf("got %+v", r)
+	}
+	for name, figure := range map[string]float64{
+		"references": r.References, "adds": r.AddP99, "publishes": r.PublishP99, "deletes": r.Deletes,
+		"reclamations": float64(r.ReclaimSamples), "chains read": r.ReadShare, "rows": float64(r.RowsEnd),
+	} {
+		if figure <= 0 {
+			t.Errorf("it saw no %s", name)
+		}
+	}
+}
+
+func TestACrashIsAViolationAndARunWithoutGarbageIsNotHeld(t *testing.T) {
+	t.Parallel()
+	o := small(t)
+	o.Local.Shards, o.Duration, o.Workload.PinShare = 1, time.Second, 1
+	o.Scenario = func(_ context.Context, t *target) (event, error) {
+		return func(context.Context) (any, error) {
+			node := t.own.Nodes()[2]
+			err := syscall.Kill(node.PID(), syscall.SIGKILL)
+			<-node.Done()
+			return nil, err
+		}, nil
+	}
+	r := mustRun(t, o).Result
+	if r.Held || r.Violations != 1 || !strings.Contains(strings.Join(r.Notes, ""), "node3 ended") || !slices.Contains(r.NotHeld, "no reclamation was seen") {
+		t.Errorf("got %+v", r)
+	}
+}
+
+// A monotone bucket says the same of every object.
+type monotone struct {
+	store.Bucket
+	answer error
+}
+
+func (m monotone) Verify(context.Context, string, int64, [32]byte) error { return m.answer }
+
+func TestOnlyAMissingObjectIsGone(t *testing.T) {
+	for _, answer := range []error{nil, store.ErrMissing, store.ErrMismatch, context.DeadlineExceeded} {
+		g := grove{buckets: []store.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
+		if err := g.expectGone(t.Context()); (err == nil) != errors.Is(answer, store.ErrMissing) {
+			t.Errorf("the store said %v, and the check %v", answer, err)
+		}
+	}
+}
+
+func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
+	t.Parallel()
+	o, _ := given(t)
+	o.Duration = 2 * time.Second
+	for _, o.Scenario = range []Scenario{Purge(60), Stampede(50)} {
+		mustRun(t, o) // deletes snapshots that later runs must avoid
+	}
+
+	o.Scenario, o.Parts, o.StartAt = nil, 2, time.Now().Add(20*time.Second)
+	paths := []string{filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")}
+	requests := make([]int64, len(paths))
+	var parts sync.WaitGroup
+	for i, path := range paths {
+		part := o
+		part.Part, part.Workers = i+1, i+1
+		parts.Go(func() {
+			record, err := Run(t.Context(), part)
+			if err == nil {
+				requests[i], err = record.Result.Requests, record.Save(path)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	parts.Wait()
+	merged, err := Merge(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := merged.Result; r.Violations > 0 || r.Requests != requests[0]+requests[1] || r.Workers != 3 {
+		t.Errorf("parts with %v requests gave %+v", requests, r)
+	}
+	for _, wrong := range [][]string{paths[:1], {paths[0], paths[0]}} {
+		if _, err := Merge(wrong); err == nil {
+			t.Errorf("%v were merged", wrong)
+		}
+	}
+}
+
+func TestLostBytesAndAStuckCollectorAreSeen(t *testing.T) {
+	t.Parallel()
+	o, cluster := given(t)
+	saboteur, err := openTarget(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer saboteur.close()
+	if _, err := saboteur.pauseCollector(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f, _, err := saboteur.catalog(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = filepath.WalkDir(cluster.Stores()[0].Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == f.Root.ID.String() {
+			return os.Remove(path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	o.Workload.GiveUpAfter, o.Workload.Holds = time.Second, 600 // of which 12 are read
+	r := mustRun(t, o).Result
+	why := strings.Join(r.NotHeld, ", ")
+	if r.Violations == 0 || r.NeverReclaimed == 0 || !strings.Contains(why, "reclaim p99") || !strings.Contains(why, "backlog") {
+		t.Errorf("%d violations, %d never reclaimed, not held because of: %s", r.Violations, r.NeverReclaimed, why)
+	}
+}

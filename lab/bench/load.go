@@ -1,0 +1,226 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sort"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/worker"
+)
+
+const (
+	// The forest is kept in the repository itself, as the one layer of a snapshot
+	// in this namespace. So any machine that reaches the cluster can join in.
+	manifestNamespace = "bench-manifest"
+
+	callsAtOnce     = 128
+	treesAtOnce     = 128
+	batchesPerShard = 3
+)
+
+// Load loads a catalog for later runs.
+func Load(ctx context.Context, o Options) error {
+	if o.ClusterFile == "" && o.Local.Dir == "" {
+		return errors.New("say where to load it, with --cluster or --dir")
+	}
+	if err := o.validate(); err != nil {
+		return err
+	}
+	t, err := openTarget(ctx, o)
+	if err != nil {
+		return err
+	}
+	_, _, err = t.catalog(ctx)
+	return errors.Join(err, t.close())
+}
+
+// catalog returns the forest that the cluster has, after loading it if need be,
+// and how far in its order earlier runs have deleted snapshots.
+func (t *target) catalog(ctx context.Context) (f *forest.Forest, frontier int, err error) {
+	switch f, err = t.readManifest(ctx); {
+	case err != nil:
+		return nil, 0, err
+	case f != nil:
+		t.say("found a catalog of %d layers", f.RealLayers()+f.FillerLayers())
+		frontier, err = t.findFrontier(ctx, f)
+		return f, frontier, err
+	case t.Parts > 1:
+		return nil, 0, errors.New("the cluster has no catalog; run tidemark-lab bench load on one machine first")
+	}
+	layers := cmp.Or(t.Layers, DefaultLayers)
+	f = forest.Plan(rand.Uint64(), layers, min(layers, t.WorkingSet))
+	t.say("loading %d real layers and %d of filler, with the seed %d", f.RealLayers(), f.FillerLayers(), f.Seed)
+	if err := t.load(ctx, f); err != nil {
+		return nil, 0, err
+	}
+	return f, 0, t.writeManifest(ctx, f, layers)
+}
+
+func (t *target) load(ctx context.Context, f *forest.Forest) error {
+	began := time.Now()
+	rootCtx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	root, _, err := publish(rootCtx, t.host, "", worker.FreshLayers(1), worker.Namespace, nil)
+	if err != nil {
+		return fmt.Errorf("publishing the common root: %w", err)
+	}
+	f.Root = root[0]
+
+	// The working set goes first. It takes many small calls, each of which
+	// would wait behind the filler's large ones.
+	err = worker.Each(ctx, len(f.Real), treesAtOnce, func(ctx context.Context, i int) error { return t.loadTree(ctx, f, i) })
+	if err != nil {
+		return fmt.Errorf("loading the working set: %w", err)
+	}
+	t.say("the working set is in after %.0f s", time.Since(began).Seconds())
+	if err := t.loadFiller(ctx, f); err != nil {
+		return fmt.Errorf("loading filler, which needs testing.filler on the nodes: %w", err)
+	}
+	t.say("the filler is in after %.0f s", time.Since(began).Seconds())
+	return nil
+}
+
+// nameHottest gives the most popular template the name by which workers pin it.
+func (t *target) nameHottest(ctx context.Context, f *forest.Forest) error {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	_, err := t.client.SetName(ctx, worker.HotName, f.ID(f.Template(0)).String())
+	return err
+}
+
+func (t *target) loadFiller(ctx context.Context, f *forest.Forest) error {
+	const sayEvery = 1000 // batches
+	var done atomic.Int64
+	return worker.Each(ctx, len(f.Batches), batchesPerShard*t.shards, func(ctx context.Context, i int) error {
+		request := f.Batch(i, t.shards)
+		request.Token = ids.NewToken().String()
+		answer, err := t.client.Raw().LoadFiller(ctx, request)
+		f.Batches[i] = ids.Layer{Shard: ids.Shard(request.Shard), Serial: answer.GetFirstSerial()}
+		if n := done.Add(1); n%sayEvery == 0 {
+			t.say("%d%% of the filler is in", 100*int(n)/len(f.Batches))
+		}
+		return err
+	})
+}
+
+// loader returns one of the holders that load. A root goes to its holder's home
+// shard, so one holder would not do.
+func (t *target) loader(ctx context.Context, i int) (*client.Host, error) {
+	return t.client.Register(ctx, "bench-loader-"+strconv.Itoa(i%callsAtOnce), t.host.ID())
+}
+
+// loadTree grows one tree of the working set, as a host would.
+func (t *target) loadTree(ctx context.Context, f *forest.Forest, i int) error {
+	host, err := t.loader(ctx, i)
+	if err != nil {
+		return err
+	}
+	tree, shape := &f.Real[i], f.Shape(i)
+	for n, c := range shape {
+		parent := ""
+		if c.Parent >= 0 {
+			parent = tree.Layers[shape[c.Parent].Head()].ID.String()
+		} else if f.UnderRoot(i) {
+			parent = f.Root.ID.String()
+		}
+		layers, snapshot, err := publish(ctx, host, parent, worker.FreshLayers(c.Layers), worker.Namespace, nil)
+		if err != nil {
+			return err
+		}
+		copy(tree.Layers[c.First:], layers)
+		tree.Snapshots[n] = snapshot
+	}
+	return nil
+}
+
+// publish makes a snapshot of new layers on a parent, and keeps no hold.
+func publish(
+	ctx context.Context, host *client.Host, parent string, sources []client.Source, namespace string, labels map[string]string,
+) (layers []forest.Layer, id ids.Snapshot, err error) {
+	draft, err := host.AddLayersIn(ctx, namespace, parent, sources...)
+	if err != nil {
+		return nil, id, err
+	}
+	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
+	if layers, err = worker.CheckDraft(draft); err != nil {
+		return nil, id, err
+	}
+	snapshot, err := draft.Publish(ctx, namespace, labels)
+	if err != nil {
+		return nil, id, err
+	}
+	id, err = ids.ParseSnapshot(snapshot.Id)
+	return layers, id, err
+}
+
+func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int) error {
+	var data bytes.Buffer
+	if err := gob.NewEncoder(&data).Encode(f); err != nil {
+		return err
+	}
+	// The cluster may be busy with the filler for long, and without this the load is lost.
+	ctx, cancel := context.WithTimeout(ctx, 30*adminTimeout)
+	defer cancel()
+	source, labels := client.Bytes(forest.RealKind, data.Bytes()), map[string]string{"layers": strconv.Itoa(layers)}
+	_, _, err := publish(ctx, t.host, "", []client.Source{source}, manifestNamespace, labels)
+	return err
+}
+
+// readManifest returns nil if the cluster has none.
+func (t *target) readManifest(ctx context.Context) (*forest.Forest, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	for snapshot, err := range t.client.Snapshots(ctx, manifestNamespace) {
+		if err != nil {
+			return nil, err
+		}
+		if has := snapshot.Labels["layers"]; t.Layers != 0 && has != strconv.Itoa(t.Layers) {
+			return nil, fmt.Errorf("the cluster was loaded with --layers %s; say so too, or use a fresh cluster", has)
+		}
+		hold, err := t.host.Pin(ctx, snapshot.Id)
+		if err != nil {
+			return nil, err
+		}
+		data, err := hold.Read(ctx, 0)
+		if err = errors.Join(err, hold.Release(ctx)); err != nil {
+			return nil, err
+		}
+		f := new(forest.Forest)
+		return f, gob.NewDecoder(bytes.NewReader(data)).Decode(f)
+	}
+	return nil, nil
+}
+
+// frontierBlock is the step in which runs use up the forest's order.
+const frontierBlock = 1024
+
+// findFrontier returns the start of the first block of the order in which every
+// snapshot is still there. A run deletes from the front, and its workers take
+// turns within a block, so none after that block has been touched.
+func (t *target) findFrontier(ctx context.Context, f *forest.Forest) (frontier int, failure error) {
+	order := f.Order()
+	block := sort.Search((f.Snapshots()+frontierBlock-1)/frontierBlock, func(block int) bool {
+		first := block * frontierBlock
+		err := worker.Each(ctx, min(frontierBlock, f.Snapshots()-first), callsAtOnce, func(ctx context.Context, i int) error {
+			_, _, err := t.client.Snapshot(ctx, f.ID(order.At(first+i)).String())
+			return err
+		})
+		if err != nil && !errors.Is(err, api.SnapshotDeleted) && !errors.Is(err, api.NotFound) {
+			failure = err
+		}
+		return err == nil || failure != nil
+	})
+	return block * frontierBlock, failure
+}

@@ -1,0 +1,85 @@
+// Package bench measures a cluster under the standard workload. It loads a
+// catalog, starts worker processes, sets their pace and judges their reports.
+// docs/workload.md describes the method.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/bench/worker"
+)
+
+// The size of a catalog, where Options do not say.
+const (
+	DefaultLayers     = 1_000_000
+	DefaultWorkingSet = 100_000
+)
+
+// Options describe a run.
+type Options struct {
+	// ClusterFile names a running cluster. Without it, Local is started, in a
+	// temporary directory unless it names one. Local.Binary also runs the workers.
+	ClusterFile string
+	Local       local.Options
+	CacheMiB    int
+	// Authority is the directory of a given cluster's authority, which Workload.Grants needs.
+	Authority string
+
+	// Layers is the size of the catalog. If it is 0, any catalog that an earlier
+	// run has loaded will do.
+	Layers, WorkingSet int
+
+	Workload worker.Workload
+	Workers  int
+	// Rate is that of the run, or the first that a search tries.
+	Rate             float64
+	Warmup, Duration time.Duration
+	FindCapacity     bool
+	Scenario         Scenario
+	// KeepHolders ends a run without fencing its holders, which takes long on many shards.
+	KeepHolders bool
+
+	// With several load machines this one is Part of Parts, counting from 1, and
+	// all begin at StartAt.
+	Part, Parts int
+	StartAt     time.Time
+
+	// Progress gets lines for people.
+	Progress io.Writer
+}
+
+func (o Options) validate() error {
+	switch {
+	case !(o.Rate >= 1):
+		return errors.New("rate: use 1 or more references a second")
+	case o.Duration < time.Second || o.Warmup < 0:
+		return errors.New("duration: use 1s or more, and a warm-up of 0 or more")
+	case o.Layers < 0 || o.WorkingSet < 1 || o.Workload.Holders < 1 || o.Workload.Holds < 0:
+		return errors.New("layers, working-set, holders and holds: use positive numbers")
+	case !(o.Workload.PinShare >= 0.1 && o.Workload.PinShare <= 1):
+		return errors.New("pin-share: use 0.1 to 1")
+	case o.Workload.Clients < 0 || o.Workload.Clients > o.Workload.Holders:
+		return errors.New("clients: use at most as many as there are holders")
+	case !(o.Workload.HotShare >= 0 && o.Workload.HotShare <= 1 && o.Workload.ReadShare >= 0 && o.Workload.ReadShare <= 1):
+		return errors.New("hot-share and read-share: use 0 to 1")
+	case o.Part < 1 || o.Part > o.Parts:
+		return errors.New("part: use 1/n to n/n")
+	case o.Workers < 1 || o.Workers*o.Parts > frontierBlock:
+		return fmt.Errorf("workers: use 1 to %d on all machines together", frontierBlock)
+	case o.Parts > 1 && (o.ClusterFile == "" || o.StartAt.IsZero() || o.FindCapacity || o.Scenario != nil):
+		return errors.New("part: it needs --cluster and --start-at, and runs the standard workload at one rate")
+	case o.Workload.Grants && o.ClusterFile != "" && o.Authority == "":
+		return errors.New("grants: with --cluster, name the directory of its authority with --authority-dir")
+	case o.FindCapacity && o.Scenario != nil:
+		return errors.New("find-capacity: a scenario runs at one rate")
+	}
+	return nil
+}
+
+func (o Options) say(format string, args ...any) {
+	fmt.Fprintf(o.Progress, time.Now().Format("15:04:05 ")+format+"\n", args...)
+}

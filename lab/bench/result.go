@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/score"
+)
+
+// A Result is the line that a run ends with. After a search, all but Search is
+// about the long step at the capacity, or about the last step if none was held.
+type Result struct {
+	*Search
+	score.Verdict
+	Scenario any `json:"scenario,omitempty"`
+	Catalog
+	Cost
+	Setting
+	// Notes describe the first few misses and violations.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// A Search is the outcome of looking for the capacity.
+type Search struct {
+	Capacity float64 `json:"capacity_per_s"`
+	// NotHeldAt is the next higher rate that failed a long step, or 0 if the time
+	// ran out before any did.
+	NotHeldAt float64 `json:"not_held_at_per_s"`
+	Steps     []Step  `json:"steps"`
+}
+
+// A Step is one rate that a search tried.
+type Step struct {
+	Rate       float64  `json:"rate"`
+	Seconds    float64  `json:"seconds"`
+	Long       bool     `json:"long"`
+	Held       bool     `json:"held"`
+	NotHeld    []string `json:"not_held_because,omitempty"`
+	References float64  `json:"served_per_s"`
+	PinP99     float64  `json:"pin_p99"`
+	AddP99     float64  `json:"add_p99"`
+}
+
+// Catalog is what the shards said of themselves. No verdict rests on it.
+type Catalog struct {
+	RowsStart   int64   `json:"rows_start"`
+	RowsEnd     int64   `json:"rows_end"`
+	LiveHolds   int64   `json:"live_holds_end"`
+	Waiting     int64   `json:"collector_queue_end"`
+	FullMarks   int64   `json:"full_marks"`
+	MarkSeconds float64 `json:"slowest_last_mark_s"`
+}
+
+// Cost shows who is the limit. Nodes and stores are known only if the run started them.
+type Cost struct {
+	Over         float64 `json:"cpu_measured_over_s,omitempty"`
+	NodesCPU     float64 `json:"nodes_cpu_s,omitempty"`
+	StoresCPU    float64 `json:"stores_cpu_s,omitempty"`
+	WorkersCPU   float64 `json:"workers_cpu_s,omitempty"`
+	MachineCPU   float64 `json:"machine_cpu_s,omitempty"`
+	NodePeakMiB  int64   `json:"node_peak_mib,omitempty"`
+	DiskPerLayer int64   `json:"disk_bytes_per_layer_per_replica,omitempty"`
+}
+
+// Setting is what was run.
+type Setting struct {
+	Seed        uint64  `json:"seed,string"`
+	RealLayers  int     `json:"real_layers"`
+	Filler      int     `json:"filler_layers"`
+	PinShare    float64 `json:"pin_share"`
+	Holders     int     `json:"holders"`
+	Clients     int     `json:"clients"`
+	ReadsAsked  float64 `json:"read_share_asked"`
+	HotShare    float64 `json:"hot_share,omitempty"`
+	HotByName   bool    `json:"hot_by_name,omitempty"`
+	Grants      bool    `json:"grants,omitempty"`
+	Holds       int     `json:"lasting_holds"`
+	Collector   bool    `json:"collector"`
+	TokenWindow string  `json:"token_window"`
+	Nodes       int     `json:"nodes"`
+	Shards      int     `json:"shards"`
+	Stores      int     `json:"stores"`
+	Workers     int     `json:"workers"`
+	Cores       int     `json:"cores"`
+	Setup       int     `json:"setup_s"`
+}
+
+func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
+	w := t.Workload
+	return Setting{
+		Seed: f.Seed, RealLayers: f.RealLayers(), Filler: f.FillerLayers(),
+		PinShare: w.PinShare, Holders: w.Holders, Holds: w.Holds, Collector: w.Collector, TokenWindow: w.TokenWindow.String(),
+		Clients: max(w.Clients, t.Workers*t.Parts), ReadsAsked: w.ReadShare, HotShare: w.HotShare, HotByName: w.HotByName, Grants: w.Grants,
+		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
+		Setup: int(setup.Seconds()),
+	}
+}
+
+// Print writes the result for people.
+func (r Result) Print(w io.Writer) {
+	if r.Search != nil {
+		fmt.Fprintf(w, "Capacity: %.0f references/s\n", r.Capacity)
+	}
+	fmt.Fprintf(w, "%.0f/s for %.0f s: %s\n", r.Rate, r.Seconds, sentence(r.Verdict))
+	fmt.Fprintf(w, "  references  %.0f/s; %d misses and %d violations in %d requests\n", r.References, r.Misses, r.Violations, r.Requests)
+	fmt.Fprintf(w, "  pin         p50 %.1f ms, p99 %.1f ms, and %.1f ms in the worst 10 s\n", r.PinP50, r.PinP99, r.PinP99Worst)
+	fmt.Fprintf(w, "  slowest pin %.0f ms, by shard\n", r.PinMaxes)
+	fmt.Fprintf(w, "  add         p50 %.1f ms, p99 %.1f ms, and %.1f ms in the worst 10 s\n", r.AddP50, r.AddP99, r.AddP99Worst)
+	fmt.Fprintf(w, "  publish     p50 %.1f ms, p99 %.1f ms\n", r.PublishP50, r.PublishP99)
+	fmt.Fprintf(w, "  reclaim     p50 %.1f s, p99 %.1f s; %d of %d never went\n", r.ReclaimP50, r.ReclaimP99, r.NeverReclaimed, r.ReclaimSamples)
+	fmt.Fprintf(w, "  catalog     %d to %d rows (%d filler), mean depth %.1f to %.1f\n", r.RowsStart, r.RowsEnd, r.Filler, r.DepthStart, r.DepthEnd)
+	fmt.Fprintf(w, "  generator   %.1f ms late at p99\n", r.LateP99)
+	if r.NodesCPU > 0 && r.Over > 0 {
+		fmt.Fprintf(w, "  cores busy  nodes %.1f, stores %.1f, workers %.1f; %.1f of %d in all\n",
+			r.NodesCPU/r.Over, r.StoresCPU/r.Over, r.WorkersCPU/r.Over, r.MachineCPU/r.Over, r.Cores)
+		fmt.Fprintf(w, "  a node      %d MiB at most, %d B of disk a layer\n", r.NodePeakMiB, r.DiskPerLayer)
+	}
+	if r.Scenario != nil {
+		fmt.Fprintf(w, "  scenario    %+v\n", r.Scenario)
+	}
+}
+
+// A Record is a result with all that it was worked out from.
+type Record struct {
+	Result      Result
+	Part, Parts int
+	Epoch       time.Time
+	Seconds     int        // of load
+	Span        score.Span // that the result is about
+	Timeline    score.Timeline
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// SaveSeries writes a line of JSON for each second of load, warm-up included.
+func (r *Record) SaveSeries(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	lines := json.NewEncoder(file)
+	for second := 0; second < r.Seconds && err == nil; second++ {
+		err = lines.Encode(struct {
+			Unix int64 `json:"unix_ms"`
+			score.Point
+		}{r.Epoch.UnixMilli() + 1000*int64(second), r.Timeline.Point(second)})
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Merge judges the saved parts of one run together. It needs every part.
+func Merge(paths []string) (*Record, error) {
+	var sum *Record
+	seen := map[int]bool{}
+	for _, path := range paths {
+		part := new(Record)
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(data, part)
+		}
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		case part.Parts != len(paths) || seen[part.Part] || part.Timeline == nil:
+			return nil, fmt.Errorf("%s is part %d of %d; name each part's --out file once", path, part.Part, part.Parts)
+		case sum == nil:
+			sum = part
+		case part.Epoch.Sub(sum.Epoch).Abs() > time.Second || part.Span != sum.Span || part.Result.Rate != sum.Result.Rate:
+			return nil, fmt.Errorf("%s and %s are not from the same run", path, paths[0])
+		default:
+			sum.Timeline.Merge(part.Timeline)
+			sum.Result.Notes = append(sum.Result.Notes, part.Result.Notes...)
+			sum.Result.Workers += part.Result.Workers
+			sum.Result.Cores += part.Result.Cores
+			sum.Result.WorkersCPU += part.Result.WorkersCPU
+			sum.Result.MachineCPU += part.Result.MachineCPU
+		}
+		seen[part.Part] = true
+	}
+	sum.Part, sum.Parts = 1, 1
+	sum.Result.Verdict = sum.Timeline.Conclude(sum.Result.Rate, sum.Span, sum.Result.Collector)
+	return sum, nil
+}

@@ -1,0 +1,299 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/score"
+)
+
+type sharedProgress struct{ value atomic.Int32 }
+
+func (s *sharedProgress) load() progress   { return progress(s.value.Load()) }
+func (s *sharedProgress) store(p progress) { s.value.Store(int32(p)) }
+
+// A pin is a running VM.
+type pin struct {
+	host     *client.Host
+	hold     *client.Hold
+	snapshot *snapshot
+	slot     int            // in worker.running
+	builders sync.WaitGroup // publishes on top of it
+	release  sharedProgress
+}
+
+// restore is an arrival that pins a snapshot.
+func (w *worker) restore(ctx context.Context, intended time.Time) {
+	if chance(w.Workload.HotShare) {
+		w.pin(ctx, intended, w.snapshots.templates[0], hot)
+		return
+	}
+	s, why := w.snapshots.pick()
+	if why == lastPin && chance(racingShare) {
+		go w.delete(s)
+	} else if why == lastPin {
+		defer func() { go w.delete(s) }()
+	}
+	w.pin(ctx, intended, s, why)
+}
+
+func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why choice) {
+	host := w.hosts[rand.IntN(len(w.hosts))]
+	w.log.count(intended, score.Requests)
+	target := s.id
+	if why == hot && w.Workload.HotByName {
+		target = HotName
+	}
+	hold, err := w.scheduler.pin(ctx, host, target)
+	if shard, ok := ids.ShardOf(s.id); ok {
+		w.log.pinned(intended, shard, time.Since(intended))
+	}
+	if errors.Is(err, api.SnapshotDeleted) && w.snapshots.deletion(s) != unsent {
+		w.log.time(intended, score.Pin, time.Since(intended))
+		w.log.count(intended, score.Raced)
+	} else {
+		w.answered(intended, score.Pin, "pin of "+s.id, err)
+	}
+	if err != nil {
+		w.watch(w.snapshots.unpin(s), time.Now())
+		return
+	}
+	w.log.count(time.Now(), score.References, score.Holds)
+	if err := CheckChain(hold.Chain(), hold.Head(), w.snapshots.chain(s)); err != nil {
+		w.violation("pin of "+s.id, err)
+	}
+	if why == spread {
+		w.log.count(intended, score.SpreadPins)
+		w.log.add(intended, score.SpreadDepth, int64(len(hold.Chain())))
+	}
+	p := &pin{host: host, hold: hold, snapshot: s}
+	w.mu.Lock()
+	p.slot, w.running = len(w.running), append(w.running, p)
+	w.readsOwed += w.Workload.ReadShare
+	w.mu.Unlock()
+	w.sometimes("a pin", w.replayPin(p))
+	w.after(w.Workload.HoldFor.draw(), func() { w.shutDown(p) })
+}
+
+// shutDown ends a VM. It may first read its chain.
+func (w *worker) shutDown(p *pin) {
+	whole := hasAllObjects(p.hold.Chain())
+	// A hold that outlived its snapshot is the one most worth checking.
+	orphan := w.snapshots.deletion(p.snapshot) != unsent
+	w.mu.Lock()
+	last := w.running[len(w.running)-1]
+	w.running[p.slot], last.slot = last, p.slot
+	w.running = w.running[:len(w.running)-1]
+	read := orphan || whole && w.readsOwed > 0
+	if read && whole {
+		w.readsOwed--
+	}
+	w.mu.Unlock()
+
+	p.builders.Wait()
+	if read {
+		w.read(p.hold)
+	}
+	dropped := time.Now()
+	w.release(p.host, p.hold.ID(), p.hold.Release, &p.release)
+	w.watch(w.snapshots.unpin(p.snapshot), dropped)
+}
+
+func hasAllObjects(chain []*api.Layer) bool {
+	for _, l := range chain {
+		if l.Spec.GetKind() == forest.FillerKind {
+			return false
+		}
+	}
+	return true
+}
+
+// read fetches every layer of a hold that has an object. The SDK verifies the
+// bytes against the checksums, which CheckChain has seen to be the right ones.
+func (w *worker) read(hold *client.Hold) {
+	now := time.Now()
+	ctx, cancel := context.WithTimeout(w.ctx, 4*Timeout)
+	defer cancel()
+	for i, l := range hold.Chain() {
+		if l.Spec.GetKind() == forest.FillerKind {
+			continue
+		}
+		if err := hold.Copy(ctx, io.Discard, i); err != nil {
+			w.failed(now, "read under "+hold.ID(), err)
+			return
+		}
+	}
+	if hasAllObjects(hold.Chain()) {
+		w.log.count(now, score.ChainsRead)
+	}
+}
+
+func (w *worker) release(host *client.Host, id string, release func(context.Context) error, state *sharedProgress) {
+	state.store(sent)
+	if w.insist("release of "+id, release) {
+		state.store(acknowledged)
+		w.sometimes("a release", func(ctx context.Context) (wrong, err error) {
+			_, err = w.actingFor(host).Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
+			return nil, err
+		})
+	}
+}
+
+// checkpoint is an arrival that publishes new layers on top of a running VM.
+func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
+	sources := FreshLayers(1 + rand.IntN(2))
+	s := &snapshot{old: -1}
+	host, parent := w.hosts[rand.IntN(len(w.hosts))], ""
+	var on *client.Hold
+	if p := w.buildOn(len(sources)); p != nil {
+		defer p.builders.Done()
+		host, parent, s.parent = p.host, p.hold.Head(), p.snapshot
+		on = p.hold
+	}
+	w.log.count(intended, score.Requests)
+	draft, err := w.scheduler.addLayers(ctx, host, on, sources)
+	w.answered(intended, score.Add, "add on "+parent, err)
+	if err != nil {
+		w.log.time(intended, score.Publish, Timeout)
+		return
+	}
+	w.log.count(intended, score.Holds, score.Requests)
+	w.mu.Lock()
+	w.readsOwed += w.Workload.ReadShare
+	w.mu.Unlock()
+	var release sharedProgress
+	if s.layers, err = CheckDraft(draft); err != nil {
+		w.violation("add on "+parent, err)
+		return
+	}
+	w.sometimes("an add", w.replayAdd(host, draft, s.layers, &release))
+
+	published, err := draft.Publish(ctx, Namespace, nil)
+	w.answered(intended, score.Publish, "publish of "+draft.Head(), err)
+	if err == nil {
+		w.log.count(time.Now(), score.References)
+	} else if draft.PublishRequest() != nil && api.ReasonOf(err).Retryable() {
+		// It may have happened, and then somebody has to delete it.
+		published, err = draft.Publish(w.ctx, Namespace, nil)
+	}
+	if err == nil {
+		w.adopt(host, s, draft, published)
+	}
+	go w.release(host, draft.ID(), draft.Release, &release)
+}
+
+// buildOn returns a running VM, which stays until the caller is done. It
+// returns nil if there is none, or if that one's chain has no room.
+func (w *worker) buildOn(layers int) *pin {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.running) == 0 {
+		return nil
+	}
+	p := w.running[rand.IntN(len(w.running))]
+	if len(p.hold.Chain())+layers > forest.MaxDepth {
+		return nil
+	}
+	p.builders.Add(1)
+	return p
+}
+
+// adopt makes a new snapshot one of those that are pinned, and has one deleted for it.
+func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, published *api.Snapshot) {
+	if published.GetId() == "" || published.Head != draft.Head() || published.Namespace != Namespace {
+		w.violation("publish of "+draft.Head(), fmt.Errorf("the answer is {%v}", published))
+		return
+	}
+	s.id, s.born = published.Id, time.Now()
+	// The first layer is the last to go.
+	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0])
+	w.sometimes("a publish", w.replayPublish(host, draft.PublishRequest(), s))
+	if old := w.snapshots.add(s, chance(doomedShare)); old != nil {
+		go w.sendDelete(old.id)
+		return
+	}
+	w.after(w.Workload.LiveFor.draw(), func() {
+		if w.snapshots.claim(s) {
+			w.delete(s)
+		}
+	})
+	// Two for one makes up for lost time, and never in a burst.
+	for i := 0; i < 2 && w.pace.Load().KeepPace; i++ {
+		if early := w.snapshots.overdue(w.Workload.LiveFor.Min); early != nil && w.snapshots.claim(early) {
+			go w.delete(early)
+		}
+	}
+}
+
+// delete deletes a new snapshot.
+func (w *worker) delete(s *snapshot) {
+	if s.watched != nil {
+		w.expectPresent(s.watched)
+	}
+	now := time.Now()
+	if w.snapshots.beginDelete(s) {
+		w.log.count(now, score.DeletedWhileHeld)
+	}
+	w.log.count(now, score.Doomed)
+	w.log.add(now, score.DoomedLifeMillis, now.Sub(s.born).Milliseconds())
+	if w.sendDelete(s.id) {
+		w.watch(w.snapshots.endDelete(s), now)
+	}
+}
+
+func (w *worker) sendDelete(id string) bool {
+	w.log.count(time.Now(), score.Deletes)
+	send := func(ctx context.Context) error { return w.deleter().DeleteSnapshot(ctx, id) }
+	done := w.insist("delete of "+id, send)
+	w.sometimes("a delete", func(ctx context.Context) (wrong, err error) { return nil, send(ctx) })
+	return done
+}
+
+// insist sends a request that must get through in the end. It is a miss if it
+// takes too long.
+func (w *worker) insist(what string, send func(context.Context) error) bool {
+	now := time.Now()
+	w.log.count(now, score.Requests)
+	slow := time.AfterFunc(Timeout, func() { w.miss(now, what, context.DeadlineExceeded) })
+	err := send(w.ctx)
+	if slow.Stop() && err != nil {
+		w.failed(now, what, err)
+	}
+	return err == nil
+}
+
+// answered records the latency of a call. One that failed counts as slow as a
+// timeout, so that a quick refusal cannot flatter a percentile.
+func (w *worker) answered(intended time.Time, timer score.Timer, what string, err error) {
+	took := time.Since(intended)
+	if err != nil {
+		took = max(took, Timeout)
+		w.failed(intended, what, err)
+	}
+	w.log.time(intended, timer, took)
+}
+
+// failed records a request that should have succeeded. Some errors also say
+// that a promise is broken.
+func (w *worker) failed(at time.Time, what string, err error) {
+	w.miss(at, what, err)
+	for _, loss := range []error{
+		api.NotFound, api.SnapshotDeleted, api.LayerCondemned,
+		client.ErrMissing, client.ErrCorrupt, client.ErrReleased, client.ErrDeleted,
+	} {
+		if errors.Is(err, loss) {
+			w.violation(what, err)
+			return
+		}
+	}
+}

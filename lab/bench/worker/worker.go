@@ -1,0 +1,316 @@
+// Package worker is the process that stands in for a fleet's VMs. It sends its
+// share of the arrivals through the SDK, checks every answer, and reports to the
+// process that started it.
+package worker
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/score"
+)
+
+// A Setup is the first thing that a worker reads. It answers with an empty
+// Report when it is ready, and then reads Paces.
+type Setup struct {
+	Nodes    []string
+	Stores   []config.Store
+	Forest   *forest.Forest
+	Workload Workload
+	// Credential is an admin's, if the cluster needs one. With Workload.Grants, Authority
+	// is the directory from which to issue the hosts' certificates.
+	Credential, Authority string
+	// It is worker Index of Count, on all machines.
+	Index, Count int
+	// Frontier is where in the forest's order the earlier runs' deletions end.
+	Frontier int
+	// Tidy has it leave the cluster fit for another run. With KeepHolders it
+	// fences no holder, and their holds stay.
+	Tidy, KeepHolders bool
+}
+
+// A Pace says how to go on, from now or from Epoch, whichever is later.
+type Pace struct {
+	Epoch time.Time // when second 0 begins; the same in every Pace
+	Rate  float64   // of all workers together
+	// KeepPace deletes snapshots early, though never under their least age,
+	// whenever deletions lag behind publishes.
+	KeepPace bool
+	End      bool
+}
+
+// A Report is what happened since the last one.
+type Report struct {
+	Timeline score.Timeline
+	Through  time.Duration // every arrival before this has been counted
+	Notes    []string
+}
+
+const (
+	reportEvery = 200 * time.Millisecond
+	// maxGoroutines bounds a worker's memory. Arrivals beyond it are misses. It
+	// covers releases too, and the requests that the SDK settles after a timeout.
+	maxGoroutines = 50_000
+	// setupCalls is how many calls it makes at once before and after the run.
+	setupCalls = 64
+)
+
+var errShed = errors.New("too many are in flight")
+
+type worker struct {
+	Setup
+	ctx       context.Context // ends with the run
+	clients   []*client.Client
+	scheduler *scheduler // nil without grants
+	buckets   []store.Bucket
+	hosts     []*client.Host
+	snapshots *population
+	log       log
+	pace      atomic.Pointer[Pace]
+	watching  sync.WaitGroup
+
+	mu        sync.Mutex
+	running   []*pin
+	lasting   []*client.Hold // the long-lived holds that will be read
+	readsOwed float64
+	ending    bool
+}
+
+// Main runs a worker that is driven through a pair of pipes.
+func Main(ctx context.Context, in io.Reader, out io.Writer) error {
+	ctx, abort := context.WithCancel(ctx)
+	defer abort()
+	runCtx, endRun := context.WithCancel(ctx)
+	defer endRun()
+	w := &worker{ctx: runCtx, log: log{noted: map[score.Counter]int{}}}
+	orders, reports := gob.NewDecoder(in), gob.NewEncoder(out)
+	if err := orders.Decode(&w.Setup); err != nil {
+		return err
+	}
+	paces := make(chan Pace)
+	go func() {
+		defer abort() // nobody is left to report to
+		for p := (Pace{}); orders.Decode(&p) == nil; p = (Pace{}) {
+			paces <- p
+		}
+	}()
+	defer func() { w.scheduler.close() }()
+	if err := w.connect(); err != nil {
+		return err
+	}
+	if err := errors.Join(w.setUp(), reports.Encode(Report{})); err != nil {
+		return err
+	}
+
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		w.generate(paces)
+		w.drain()
+	}()
+	for running := true; running; {
+		select {
+		case <-done:
+			running = false
+		case <-time.After(reportEvery):
+		}
+		if err := reports.Encode(w.log.take()); err != nil {
+			return err
+		}
+	}
+	endRun()
+	if w.Tidy {
+		return w.tidy(ctx)
+	}
+	return ctx.Err()
+}
+
+func (w *worker) connect() (err error) {
+	if w.buckets, err = store.OpenAll(w.Stores); err != nil {
+		return err
+	}
+	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
+	// The clients share their connections to the stores, which are not what is measured. There
+	// is a bound, or a store that stalls for a moment would be buried under new connections.
+	storeHTTP := &http.Client{Transport: &http.Transport{
+		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
+	}}
+	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
+	if w.Workload.Grants {
+		w.scheduler, err = newScheduler(w.ctx, w.Setup)
+		if err != nil {
+			return err
+		}
+	}
+	for i := range w.clients {
+		config := client.Config{Nodes: w.Nodes, Credential: w.Credential, StoreHTTP: storeHTTP}
+		if w.scheduler == nil {
+			w.clients[i], err = client.New(config)
+		} else {
+			w.clients[i], err = w.scheduler.newMachine(w.Authority, fmt.Sprintf("bench-machine-%d", w.Index+i*w.Count), config)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// anyClient is for deletions and replays, which any client may send unless there are grants.
+func (w *worker) anyClient() *client.Client {
+	return w.clients[rand.IntN(len(w.clients))]
+}
+
+// share returns this worker's part of a total.
+func (w *worker) share(total int) int { return (total + w.Count - 1 - w.Index) / w.Count }
+
+// setUp registers the holders and takes the holds that last for the whole run.
+func (w *worker) setUp() error {
+	w.hosts = make([]*client.Host, max(1, w.share(w.Workload.Holders)))
+	boot := fmt.Sprintf("%016x", rand.Uint64())
+	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
+		c := w.clients[i%len(w.clients)]
+		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("registering holders: %w", err)
+	}
+	return Each(w.ctx, w.share(w.Workload.Holds), setupCalls, func(ctx context.Context, i int) error {
+		s, _ := w.snapshots.pick()
+		hold, err := w.scheduler.pin(ctx, w.hosts[i%len(w.hosts)], s.id)
+		if err == nil {
+			err = CheckChain(hold.Chain(), hold.Head(), w.snapshots.chain(s))
+		}
+		if err != nil {
+			return fmt.Errorf("pinning %s for the whole run: %w", s.id, err)
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.readsOwed += w.Workload.ReadShare; w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
+			w.readsOwed--
+			w.lasting = append(w.lasting, hold)
+		}
+		return nil
+	})
+}
+
+// generate makes Poisson arrivals. Their times never depend on any answer, and
+// one that the worker comes to late still counts from when it was due.
+func (w *worker) generate(paces <-chan Pace) {
+	var next time.Time
+	var rate float64
+	gap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
+	timer := time.NewTimer(reportEvery)
+	for {
+		var change *Pace
+		select {
+		case <-w.ctx.Done():
+			return
+		case p := <-paces:
+			change = &p
+		case <-timer.C:
+		}
+		now := time.Now()
+		for ; rate > 0 && !next.After(now); next = next.Add(gap()) {
+			w.arrive(next)
+		}
+		if change != nil {
+			if change.End {
+				return
+			}
+			next = w.changePace(change, now)
+			if rate = change.Rate / float64(w.Count); rate > 0 {
+				next = next.Add(gap())
+			}
+		}
+		if w.pace.Load() != nil {
+			w.log.reached(now)
+		}
+		if timer.Reset(reportEvery / 4); rate > 0 {
+			timer.Reset(min(time.Until(next), reportEvery/4))
+		}
+	}
+}
+
+// changePace returns when the new pace begins.
+func (w *worker) changePace(p *Pace, now time.Time) time.Time {
+	w.log.mu.Lock()
+	defer w.log.mu.Unlock()
+	if w.pace.Swap(p) == nil {
+		w.log.epoch = now.Add(p.Epoch.Sub(now)) // on the monotonic clock from here on
+	}
+	w.snapshots.forgive()
+	return now.Add(max(0, w.log.epoch.Sub(now)))
+}
+
+func (w *worker) arrive(intended time.Time) {
+	w.log.count(intended, score.Offered)
+	do, timer := w.checkpoint, score.Add
+	if chance(w.Workload.PinShare) {
+		do, timer = w.restore, score.Pin
+	}
+	if runtime.NumGoroutine() >= maxGoroutines {
+		w.answered(intended, timer, "an arrival", errShed)
+		w.log.count(intended, score.Requests, score.Settled)
+		return
+	}
+	go func() {
+		w.log.time(intended, score.Lateness, time.Since(intended))
+		ctx, cancel := context.WithDeadline(w.ctx, intended.Add(Timeout))
+		defer cancel()
+		do(ctx, intended)
+		w.log.count(intended, score.Settled)
+	}()
+}
+
+// after runs something later, unless the run is over by then.
+func (w *worker) after(d time.Duration, do func()) {
+	time.AfterFunc(d, func() {
+		if w.ctx.Err() == nil {
+			do()
+		}
+	})
+}
+
+// drain waits for the garbage that was made under load, and then reads the
+// chains that were held all along.
+func (w *worker) drain() {
+	w.mu.Lock()
+	w.ending = true
+	w.mu.Unlock()
+	w.watching.Wait()
+	_ = Each(w.ctx, len(w.lasting), setupCalls/8, func(_ context.Context, i int) error {
+		w.read(w.lasting[i]) // it records its own errors
+		return nil
+	})
+}
+
+// tidy deletes the snapshots that were doomed, and ends all holds by fencing.
+func (w *worker) tidy(ctx context.Context) error {
+	doomed := w.snapshots.leftovers()
+	hosts := w.hosts
+	if w.KeepHolders {
+		hosts = nil
+	}
+	return errors.Join(
+		Each(ctx, len(doomed), setupCalls, func(ctx context.Context, i int) error {
+			return w.deleter().DeleteSnapshot(ctx, doomed[i])
+		}),
+		Each(ctx, len(hosts), setupCalls, func(ctx context.Context, i int) error {
+			return w.actingFor(hosts[i]).Fence(ctx, hosts[i].ID(), "the benchmark has ended")
+		}))
+}

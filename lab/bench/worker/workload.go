@@ -1,0 +1,87 @@
+package worker
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/lab/bench/forest"
+)
+
+// The fixed parts of the workload. docs/workload.md explains them.
+const (
+	templateShare = 0.30 // of pins
+	templateZipf  = 1.1
+	doomedShare   = 0.80 // of new snapshots
+	lastPinShare  = 0.02 // of doomed snapshots: pinned as they are deleted
+	racingShare   = 0.25 // of those: the delete does not wait for the grant
+	replayShare   = 0.01 // of requests
+
+	// Namespace has the snapshots that the benchmark publishes.
+	Namespace = "bench"
+	// HotName is the name of the hottest template, in a run that pins it by name.
+	HotName = "bench-hot:latest"
+	// Timeout is how long a request may take before it is a miss.
+	Timeout = 5 * time.Second
+)
+
+// A Range is an interval from which times are drawn evenly.
+type Range struct{ Min, Max time.Duration }
+
+func (r Range) draw() time.Duration { return r.Min + rand.N(r.Max-r.Min+1) }
+
+// A Workload has the parts that can be changed, for all workers together.
+type Workload struct {
+	PinShare float64
+	Holders  int
+	Holds    int // that last for the whole run
+	// Clients is how many clients the holders are spread over. Each client has its
+	// own connections to the nodes. A worker has at least one.
+	Clients int
+	// ReadShare is the share of holds that read their whole chain.
+	ReadShare float64
+	// HotShare is the share of pins that go to the hottest template, before the
+	// rest are drawn as usual. With HotByName, they give its name and not its ID.
+	HotShare  float64
+	HotByName bool
+
+	// Grants makes each client a host with a certificate of its own, which needs a grant for each pin.
+	Grants bool
+
+	HoldFor     Range
+	LiveFor     Range // of a doomed snapshot
+	ReplayAfter time.Duration
+	// GiveUpAfter is how long the end of a run waits for an object to go.
+	GiveUpAfter time.Duration
+
+	TokenWindow time.Duration // the cluster's
+	Collector   bool          // whether it runs
+}
+
+// Standard returns the standard workload.
+func Standard() Workload {
+	return Workload{
+		PinShare: 0.75, Holders: 2000, Holds: 40_000, ReadShare: 0.021,
+		HoldFor: Range{time.Second, 10 * time.Second}, LiveFor: Range{5 * time.Second, time.Minute},
+		ReplayAfter: 90 * time.Second, GiveUpAfter: 65 * time.Second,
+		TokenWindow: 3 * time.Minute, Collector: true,
+	}
+}
+
+// FreshLayers returns n layers of 1 to 16 KiB of random bytes.
+func FreshLayers(n int) []client.Source {
+	sources := make([]client.Source, n)
+	for i := range sources {
+		data := make([]byte, 1<<10+rand.IntN(15<<10+1))
+		for at := 0; at < len(data); at += 8 {
+			var word [8]byte
+			binary.LittleEndian.PutUint64(word[:], rand.Uint64())
+			copy(data[at:], word[:])
+		}
+		sources[i] = client.Bytes(forest.RealKind, data)
+	}
+	return sources
+}
+
+func chance(p float64) bool { return rand.Float64() < p }

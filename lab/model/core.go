@@ -1,0 +1,223 @@
+package model
+
+// One shard and the chain 0 <- 1 <- 2. Token 0 adds layer 0, token 1 adds
+// layers 1 and 2, token 2 pins layer 1, token 3 publishes layer 2. Tokens 1 and
+// 2 belong to a holder that may be fenced, and are younger than the others.
+const depth = 3
+
+var (
+	target   = [4]int{0, 2, 1, 2}
+	tokenAge = [4]uint8{0, 1, 1, 0}
+)
+
+type row struct {
+	state                                    uint8
+	object, orphan, checked, deleting, acked bool
+	wasSealed                                bool // uncondemn only
+}
+
+type core struct {
+	l            [depth]row
+	record, told [4]uint8
+	ref          [4]bool // the hold or head each token made
+	horizon      uint8
+	fenced       bool
+	marked       uint8 // 1 + the layer a stale mark proposed (noRecheck only)
+	limbo        uint8 // 1 + the layer of a condemn whose commit timed out
+}
+
+func (s *core) referenced(i int) bool {
+	for t, l := range target {
+		if s.ref[t] && l == i {
+			return true
+		}
+	}
+	if i+1 == depth {
+		return false
+	}
+	return s.usable(i + 1) // a condemned child does not keep its parent
+}
+
+// hasDyingChild reports whether the deletion of a layer's child has yet to be confirmed.
+func (s *core) hasDyingChild(i int) bool {
+	return i+1 < depth && s.l[i+1].state == condemned && !s.l[i+1].orphan
+}
+
+func (s *core) usable(i int) bool { return s.l[i].state == open || s.l[i].state == sealed }
+
+func (s *core) check() string {
+	for t, top := range target {
+		for i := 0; s.ref[t] && i <= top; i++ {
+			if !s.usable(i) {
+				return "protected layer condemned"
+			}
+			if (t >= 2 || s.l[i].state == sealed) && !s.l[i].object {
+				return "protected bytes missing"
+			}
+		}
+	}
+	for i := 1; i < depth; i++ {
+		if s.usable(i) && !s.usable(i-1) || s.hasDyingChild(i-1) && s.l[i-1].deleting && !s.usable(i-1) {
+			return "not leaves-first"
+		}
+	}
+	return ""
+}
+
+func coreNext(s core, emit step[core]) {
+	do := func(name string, i int, fair bool, n core, v string) {
+		if v == "" {
+			v = n.check()
+		}
+		emit(name, i, fair, n, v)
+	}
+	commit := func(name string, i int, fair bool, n core, v string) {
+		if !is("epochOnlyCommit") {
+			n.limbo = 0 // a commit is conditional on the one before it
+		}
+		do(name, i, fair, n, v)
+	}
+	s.requests(do, commit)
+	s.shardEvents(commit)
+	s.layerEvents(do, commit)
+}
+
+// requests are the calls of clients, and the end of what they made.
+func (s core) requests(do, commit step[core]) {
+	for t := range target {
+		named := [4]int{-1, 0, 1, 2}[t]
+		if named >= 0 && s.l[named].state == absent {
+			continue
+		}
+		n, name := s, [4]string{"add", "add", "pin", "publish"}[t]
+		switch {
+		case is("sealBeforeLookup") && t == 3 && !s.usable(2):
+			v := answer(&n.told[t], refusedCondemned, false)
+			do(name, t, false, n, v)
+		case s.record[t] != undecided:
+			v := answer(&n.told[t], s.record[t], false)
+			do(name, t, false, n, v)
+		case tokenAge[t] < s.horizon && !is("noHorizon"):
+			v := answer(&n.told[t], expired, s.ref[t])
+			do(name, t, false, n, v)
+		default:
+			out := uint8(granted)
+			switch {
+			case s.fenced && tokenAge[t] == 1 && !is("fenceDoesNotRefuse"):
+				out = refusedFenced
+			case t >= 2 && is("uncondemn") && s.l[named].state == condemned && s.l[named].wasSealed && s.usable(named-1):
+				n.l[named].state = sealed
+			case named >= 0 && !s.usable(named):
+				out = refusedCondemned
+			case t >= 2 && s.l[named].state != sealed:
+				out = refusedUnsealed
+			}
+			v := answer(&n.told[t], out, false)
+			if out == granted {
+				if s.told[t] == granted {
+					v = "executed twice"
+				}
+				n.ref[t] = true
+				for i := named + 1; t < 2 && i <= target[t]; i++ {
+					n.l[i].state = open
+				}
+			}
+			if out == granted || !is("refusalsUnrecorded") {
+				n.record[t] = out
+			}
+			commit(name, t, false, n, v)
+		}
+		if s.ref[t] {
+			n = s
+			n.ref[t] = false // by its owner, or by the fence's one sweep
+			commit("release", t, !(is("fenceDoesNotRefuse") && s.fenced && tokenAge[t] == 1), n, "")
+		} else if s.record[t] != undecided && (tokenAge[t] < s.horizon || is("expireByWindow")) {
+			n = s
+			n.record[t] = undecided
+			commit("dropRecord", t, false, n, "")
+		}
+	}
+}
+
+func (s core) shardEvents(commit step[core]) {
+	if n := s; s.horizon < 2 {
+		n.horizon++
+		commit("horizon", 0, false, n, "")
+	}
+	if n := s; !s.fenced {
+		n.fenced = true
+		if is("fenceDoesNotRefuse") {
+			n.ref[1], n.ref[2] = false, false
+		}
+		commit("fence", 0, false, n, "")
+	}
+	if n := s; s.limbo != 0 && s.usable(int(s.limbo-1)) {
+		n.l[s.limbo-1].state, n.l[s.limbo-1].checked, n.limbo = condemned, false, 0
+		commit("lateCommitLands", int(s.limbo-1), false, n, "")
+	}
+}
+
+// layerEvents are uploads, seals and the collector's work.
+func (s core) layerEvents(do, commit step[core]) {
+	for i, l := range s.l {
+		if l.state == absent {
+			continue
+		}
+		n := s
+		n.l[i].object = true
+		do("PUT", i, false, n, "")
+		if n = s; l.state == open && (l.object || is("sealUnchecked")) {
+			n.l[i].checked = true
+			do("sealCheck", i, false, n, "")
+		}
+		if n = s; l.checked && (i == 0 || s.l[i-1].state == sealed) && (l.state == open || is("sealBlind")) {
+			n.l[i].state, n.l[i].checked, n.l[i].wasSealed = sealed, false, is("uncondemn")
+			commit("seal", i, false, n, "")
+		}
+		if s.usable(i) && !s.referenced(i) {
+			n = s
+			n.limbo = uint8(i + 1)
+			do("condemnTimesOut", i, false, n, "")
+			if n = s; is("noRecheck") {
+				n.marked = uint8(i + 1)
+				do("mark", i, true, n, "")
+			}
+		}
+		// Any layer may be proposed at any time: the mark is never trusted.
+		if n = s; s.usable(i) && (!s.referenced(i) || int(s.marked) == i+1) {
+			n.l[i].state, n.l[i].checked = condemned, l.checked && is("sealBlind")
+			commit("condemn", i, true, n, "")
+		}
+		childless := !s.hasDyingChild(i) || is("parentEarly")
+		if n = s; l.state == condemned && childless || is("adoptOutsideArbiter") && l.state == open && l.object {
+			n.l[i].deleting = true
+			do("sendDELETE", i, true, n, "")
+		}
+		if n = s; l.deleting {
+			n.l[i].object, n.l[i].acked = false, true
+			do("DELETE", i, l.state == condemned, n, "")
+		}
+		if n = s; l.acked && l.state == condemned {
+			n.l[i].state, n.l[i].orphan, n.l[i].wasSealed = deleted, false, false
+			commit("confirm", i, true, n, "")
+		}
+		if n = s; l.state == deleted {
+			n.l[i].state = forgotten
+			commit("forget", i, true, n, "")
+		}
+		// A listing may be stale, so adoption does not need the object to exist.
+		if n = s; l.state >= deleted && !is("noReconciler") {
+			n.l[i].state, n.l[i].orphan = condemned, !is("strayCountsAsChild")
+			commit("adopt", i, l.object, n, "")
+		}
+	}
+}
+
+func coreClean(s core) bool {
+	for _, l := range s.l {
+		if l.object || l.state != absent && l.state != forgotten {
+			return false
+		}
+	}
+	return s.ref == [4]bool{}
+}

@@ -1,0 +1,137 @@
+// Package model explores small models of the protocol exhaustively.
+//
+// A message, once sent, stays deliverable for ever, any number of times, and
+// need never be delivered. That covers loss, duplication and any delay.
+// Safety is checked on every step. "No leak" means that from every reachable
+// state, fair steps alone can reach a clean state.
+package model
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A step offers the explorer one successor of a state. A fair step is one that
+// a healthy system takes sooner or later. The violation is "" if there is none.
+type step[S any] func(name string, i int, fair bool, next S, violation string)
+
+// variant names the rule that is changed; "" is the protocol as it stands.
+var variant string
+
+func is(v string) bool { return variant == v }
+
+// A Result is what an exploration found.
+type Result struct {
+	States    int
+	Violation string   // "" if every property holds
+	Trace     []string // a shortest way to the violation
+}
+
+// Check explores a variant of a model. It is not safe for concurrent use.
+func Check(model, changed string) Result {
+	variant = changed
+	switch model {
+	case "core":
+		return explore(core{}, coreNext, coreClean)
+	case "link":
+		return explore(link{parent: sealed, head: true}, linkNext, linkClean)
+	case "join":
+		return explore(join{}, joinNext, joinClean)
+	case "name":
+		return explore(name{}, nameNext, nameClean)
+	case "horizon":
+		return explore(horizon{lag: window}, horizonNext, horizonClean)
+	case "refence":
+		return explore(newRefence(), refenceNext, refenceClean)
+	case "serial":
+		return explore(newSerial(), serialNext, serialClean)
+	case "stale":
+		return explore(newStale(), staleNext, staleClean)
+	case "block":
+		return explore(newBlock(), blockNext, blockClean)
+	}
+	if start, ok := restamps[model]; ok {
+		return explore(start, prepareAgainNext, prepareAgainClean)
+	}
+	if start, ok := relinks[model]; ok {
+		return explore(start, relinkNext, relinkClean)
+	}
+	if sh, ok := shapes[model]; ok {
+		return explore(sh.start(), sh.next, sh.clean)
+	}
+	panic("no model is called " + model)
+}
+
+// A graph is the states found so far, in breadth-first order.
+type graph[S comparable] struct {
+	next      func(S, step[S])
+	states    []S
+	from      []int32 // where each state was first reached from
+	fairEdges [][2]int32
+}
+
+func explore[S comparable](init S, next func(S, step[S]), clean func(S) bool) Result {
+	g := graph[S]{next: next, states: []S{init}, from: []int32{-1}}
+	index := map[S]int32{init: 0}
+	for at := int32(0); int(at) < len(g.states); at++ {
+		var found Result
+		next(g.states[at], func(name string, i int, fair bool, s S, violation string) {
+			if found.Violation == "" && violation != "" {
+				found = Result{len(g.states), violation, append(g.trace(at), label(name, i))}
+			}
+			if found.Violation != "" || s == g.states[at] {
+				return
+			}
+			to, seen := index[s]
+			if !seen {
+				to = int32(len(g.states))
+				index[s], g.states, g.from = to, append(g.states, s), append(g.from, at)
+			}
+			if fair {
+				g.fairEdges = append(g.fairEdges, [2]int32{at, to})
+			}
+		})
+		if found.Violation != "" {
+			return found
+		}
+	}
+	if at := g.stuck(clean); at >= 0 {
+		return Result{len(g.states), "leak", g.trace(int32(at))}
+	}
+	return Result{States: len(g.states)}
+}
+
+// stuck returns the first state from which no fair steps lead to a clean one, or -1.
+func (g *graph[S]) stuck(clean func(S) bool) int {
+	good := make([]bool, len(g.states))
+	for i, s := range g.states {
+		good[i] = clean(s)
+	}
+	for changed := true; changed; {
+		changed = false
+		for _, e := range slices.Backward(g.fairEdges) {
+			if good[e[1]] && !good[e[0]] {
+				good[e[0]], changed = true, true
+			}
+		}
+	}
+	return slices.Index(good, false)
+}
+
+// trace names the steps from the first state to another.
+func (g *graph[S]) trace(at int32) []string {
+	var trace []string
+	for ; g.from[at] >= 0; at = g.from[at] {
+		taken := ""
+		g.next(g.states[g.from[at]], func(name string, i int, _ bool, s S, _ string) {
+			if taken == "" && s == g.states[at] {
+				taken = label(name, i)
+			}
+		})
+		trace = append(trace, taken)
+	}
+	slices.Reverse(trace)
+	return trace
+}
+
+func label(name string, i int) string { return fmt.Sprint(name, "(", i, ")") }

@@ -1,0 +1,360 @@
+package model
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// Raft in the abstract, with replicas that restart and forget. A campaign is
+// one candidacy and the lead that it may win. A leader writes one entry when it
+// is elected and may write one more, and a follower takes its whole log at once.
+// Votes and acknowledgements stay counted whatever becomes of their sender.
+//
+// Replicas are interchangeable, so they are kept sorted, and a trace can name
+// only campaigns.
+type gate struct {
+	replicas  [5]replica
+	campaigns [4]campaign
+	polls     [3]pass // under way, by the number of the restart
+	stood     uint8
+	restarts  uint8
+
+	counted   entries // by their own leader, as being on a majority
+	committed entries // those, and all before them
+	changes   entries // those that change the member list
+	informed  entries // those written by a leader that knew the new list
+
+	welcomed uint8 // these campaigns have let the newcomer in
+	followed uint8 // it has acknowledged something to these, in any of its runs
+
+	wiped      uint8 // disks, in the shapes of gate_starts.go
+	rolledBack bool  // likewise
+
+	// Since a majority last stopped, the campaigns from coldFrom on must count this
+	// many cold starts, in the shapes of gate_marks.go.
+	coldFrom, coldStarts uint8
+}
+
+const (
+	twoLeaders = "two leaders in one term"
+	lostWrite  = "a leader lacks a committed write"
+	remembered = "a leader remembers what a running replica has forgotten"
+)
+
+// Campaign k writes bits 2k and 2k+1.
+type entries = uint8
+
+type replica struct {
+	odd         bool  // it is the one that joins or leaves
+	term, floor uint8 // a floor is a position
+	log         entries
+	refill      uint8 // the floor that it must reach, having begun with an empty log
+	knows       bool  // its log says that the new list is committed
+	shuns       bool  // it has heard so, and ignores the replica that has left
+
+	restart uint8   // its number plus one, while the replica is at the gate
+	marked  bool    // at the gate, its log agrees with its mark
+	barrier entries // written for it since it stopped
+	runs    uint8   // the campaign, as a bit
+	voted   uint8   // for these campaigns
+	acked   entries
+	told    uint8 // these musters what it holds
+}
+
+type campaign struct {
+	term    uint8
+	elected bool
+	log     entries // at its election
+}
+
+type pass struct{ term, floor uint8 }
+
+// A shape bounds a model of the gate.
+type shape struct {
+	replicas            int
+	campaigns, restarts uint8
+	// writers is how many of the first campaigns may write a second entry.
+	writers int
+	// change is +1 if the odd replica may be promoted, and -1 if it may be removed.
+	change int
+	// newcomer has the odd replica begin at the gate, just added by the first leader.
+	newcomer bool
+	// leap is how many terms a candidate may advance, for its failed elections.
+	leap uint8
+	// oneByOne lets anything happen between the answers to a poll.
+	oneByOne bool
+	// loses lets the disks lose committed writes, in these ways (gate_starts.go).
+	loses losses
+	// marks lets a replica resume by its mark (gate_marks.go).
+	marks bool
+}
+
+var shapes = map[string]shape{
+	"gate3":             {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"gate3busy":         {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
+	"gate5":             {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
+	"gate1to2":          {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
+	"gate3to4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
+	"gate4to3":          {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"gateNew3":          {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
+	"gateNew4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"starts3":           {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"starts3old":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
+	"largeStarts4to3":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
+	"largeStarts3to4":   {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
+	"starts5":           {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"marks3":            {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, marks: true},
+	"marksStarts3":      {replicas: 3, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
+	"largeMarks3":       {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, marks: true},
+	"largeMarks5":       {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, marks: true},
+	"largeMarks3to4":    {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1, marks: true},
+	"largeMarks4to3":    {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, marks: true},
+	"largeMarksStarts3": {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
+	"largeNew4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"large3":            {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
+	"large3slow":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
+	"large5":            {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"large5terms":       {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
+	"large3to4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
+	"large3to4terms":    {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"large4to3":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
+	"large4to5":         {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+}
+
+// start has a leader whose first entry is on every disk.
+func (sh shape) start() gate {
+	s := gate{stood: 1, counted: 1, committed: 1, campaigns: [4]campaign{{term: 1, elected: true, log: 1}}}
+	for i := range sh.replicas {
+		s.replicas[i] = replica{term: 1, log: 1}
+	}
+	s.replicas[0].runs, s.replicas[sh.replicas-1].odd = 1, sh.change != 0
+	if sh.newcomer {
+		s.replicas[sh.replicas-1], s.restarts = replica{odd: true, restart: 1}, 1
+	}
+	return sh.tidy(s)
+}
+
+func (sh shape) next(s gate, emit step[gate]) {
+	tidied := func(name string, i int, fair bool, n gate, violation string) {
+		emit(name, i, fair, sh.tidy(n), violation)
+	}
+	for i, r := range s.replicas[:sh.replicas] {
+		if i > 0 && r == s.replicas[i-1] {
+			continue
+		}
+		if r.restart == 0 {
+			sh.raft(s, i, tidied)
+			sh.stop(s, i, tidied)
+			sh.refillPartly(s, i, tidied)
+		} else {
+			sh.confirmQuorum(s, i, tidied)
+			sh.welcome(s, i, tidied)
+			sh.resume(s, i, tidied)
+		}
+		sh.pollVoters(s, i, tidied)
+	}
+}
+
+// position ranks a log as elections do.
+func (s *gate) position(log entries) (at uint8) {
+	for ; log != 0; log &= log - 1 {
+		e := uint8(bits.TrailingZeros8(log))
+		at = max(at, 2*s.campaigns[e/2].term+e%2)
+	}
+	return at
+}
+
+func (sh shape) votes(r replica, newList bool) bool { return !r.odd || newList == (sh.change > 0) }
+
+func (sh shape) majority(s *gate, newList bool, counts func(replica) bool) bool {
+	margin := 0
+	for _, r := range s.replicas[:sh.replicas] {
+		if sh.votes(r, newList) {
+			if margin--; counts(r) {
+				margin += 2
+			}
+		}
+	}
+	return margin > 0
+}
+
+func (sh shape) mayStand(s *gate, c replica) bool {
+	return c.restart == 0 && sh.votes(c, c.knows) && (s.position(c.log) >= c.floor || is("standsBelowFloor"))
+}
+
+func (sh shape) wouldVote(s *gate, r, c replica) bool {
+	return r.restart == 0 && s.position(c.log) >= max(s.position(r.log), r.floor) && !(r.shuns && c.odd)
+}
+
+// termsToStandIn has a leap to above every running replica too, in the shapes where a
+// poll raises the term by more than failed elections would.
+func (sh shape) termsToStandIn(s *gate, c replica) (terms []uint8) {
+	if s.stood == sh.campaigns || !sh.mayStand(s, c) {
+		return nil
+	}
+	for leap := range sh.leap {
+		terms = append(terms, c.term+leap+1)
+	}
+	for _, r := range s.replicas[:sh.replicas] {
+		if sh.loses != 0 && r.restart == 0 && r.term>>coldStartShift > c.term>>coldStartShift {
+			terms = append(terms, r.term+1)
+		}
+	}
+	return terms
+}
+
+// raft offers the steps of a replica that runs.
+func (sh shape) raft(s gate, i int, emit step[gate]) {
+	r := s.replicas[i]
+	for _, term := range sh.termsToStandIn(&s, r) {
+		n, k := s, int(s.stood)
+		me := &n.replicas[i]
+		me.term, me.runs, me.voted = term, 1<<k, r.voted|1<<k
+		n.campaigns[k].term, n.stood = me.term, s.stood+1
+		violation := sh.count(&n, i)
+		emit("stand", k, false, n, violation)
+	}
+	for j, c := range s.replicas[:sh.replicas] {
+		if c.runs == 0 {
+			continue
+		}
+		n, k := s, bits.TrailingZeros8(c.runs)
+		me, name := &n.replicas[i], "vote"
+		switch elected := s.campaigns[k].elected; {
+		case i == j:
+			sh.write(s, i, emit)
+			continue
+		case elected && r.term <= c.term && !(r.shuns && c.odd && !is("removedMayLead")):
+			me.log, me.acked, me.knows, name = c.log, r.acked|c.log&(3<<(2*k)), r.knows || c.knows, "follow"
+			if sh.newcomer && r.odd && (k == 0 || is("anyLeaderWelcomes")) {
+				n.followed |= c.runs
+			}
+		case !elected && r.term < c.term && sh.wouldVote(&s, r, c):
+			me.voted |= c.runs
+		default:
+			continue
+		}
+		me.term, me.runs = c.term, 0
+		violation := sh.count(&n, j)
+		emit(name, k, false, n, violation)
+	}
+}
+
+// write offers a leader's second entry: a user's, or the change of members.
+func (sh shape) write(s gate, i int, emit step[gate]) {
+	leader := s.replicas[i]
+	k := bits.TrailingZeros8(leader.runs)
+	e := entries(2) << (2 * k)
+	if !s.campaigns[k].elected || leader.log&e != 0 || k >= sh.writers {
+		return
+	}
+	s.append(i, e)
+	for j, r := range s.replicas[:sh.replicas] {
+		if r.restart != 0 && r.barrier&s.counted == 0 {
+			s.replicas[j].barrier |= e
+		}
+	}
+	n := s
+	violation := sh.count(&n, i)
+	emit("write", k, false, n, violation)
+	if n = s; sh.change != 0 && leader.log&s.changes == 0 && !leader.odd {
+		n.changes |= e
+		violation = sh.count(&n, i)
+		emit("changeMembers", k, false, n, violation)
+	}
+}
+
+func (s *gate) append(i int, e entries) {
+	r := &s.replicas[i]
+	if r.log, r.acked = r.log|e, r.acked|e; r.knows {
+		s.informed |= e
+	}
+}
+
+// count has a replica count its votes and acknowledgements, and checks Raft's promises.
+func (sh shape) count(s *gate, i int) (violation string) {
+	c := &s.replicas[i]
+	k := bits.TrailingZeros8(c.runs)
+	if !s.campaigns[k].elected && sh.majority(s, c.knows, func(r replica) bool { return r.voted&c.runs != 0 }) {
+		if slices.ContainsFunc(s.campaigns[:], func(other campaign) bool { return other.elected && other.term == c.term }) && s.wiped == 0 && !s.rolledBack {
+			return twoLeaders
+		}
+		s.append(i, 1<<(2*k))
+		s.campaigns[k].elected, s.campaigns[k].log = true, c.log
+	}
+	for e := 2 * k; e < 2*k+2; e++ {
+		if c.log&^s.counted&(1<<e) != 0 && sh.majority(s, c.knows, func(r replica) bool { return r.acked&(1<<e) != 0 }) {
+			if sh.loses != 0 && violation == "" {
+				violation = s.checkStarts(*c, e)
+			}
+			s.counted |= 1 << e
+			s.committed |= c.log&^(3<<(2*k)) | 1<<e
+			c.knows = c.log&s.committed&s.changes != 0
+		}
+	}
+	if sh.loses != 0 {
+		return violation
+	}
+	for e := range 2 * s.stood {
+		for _, later := range s.campaigns {
+			if s.counted&^later.log&(1<<e) != 0 && later.elected && later.term > s.campaigns[e/2].term {
+				return lostWrite
+			}
+		}
+	}
+	return ""
+}
+
+// clean reports whether some replica could be elected. After a loss, that can take
+// one more pass through the gate than a shape has, so it is not checked there.
+func (sh shape) clean(s gate) bool {
+	return sh.loses != 0 || slices.ContainsFunc(s.replicas[:sh.replicas], func(c replica) bool {
+		return sh.mayStand(&s, c) && sh.majority(&s, c.knows, func(r replica) bool { return sh.wouldVote(&s, r, c) })
+	})
+}
+
+// tidy drops what can no longer matter, so that like states are equal.
+func (sh shape) tidy(s gate) gate {
+	var electing uint8
+	var pending, kept entries
+	for _, r := range s.replicas[:sh.replicas] {
+		kept |= r.log
+		if k := bits.TrailingZeros8(r.runs); r.runs != 0 && s.campaigns[k].elected {
+			pending |= 3 << (2 * k) &^ s.counted
+		} else {
+			electing |= r.runs
+		}
+	}
+	for k, c := range s.campaigns {
+		// A leader whose entry is on no disk has left no trace, if no message
+		// and no disk of its time comes back.
+		if c.elected && kept&(1<<(2*k)) == 0 && !is("erasedLeaderReturns") && sh.loses == 0 || !c.elected && electing&(1<<k) == 0 {
+			s.campaigns[k] = campaign{}
+		}
+	}
+	for i := range sh.replicas {
+		r := &s.replicas[i]
+		if r.voted, r.acked = r.voted&electing, r.acked&pending; s.position(r.log) >= r.floor {
+			r.floor = 0
+		}
+		if s.position(r.log) >= r.refill {
+			r.refill = 0
+		}
+	}
+	slices.SortFunc(s.replicas[:sh.replicas], func(a, b replica) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.refill, b.refill))
+	})
+	return s
+}
+
+func (r replica) rank() (rank uint64) {
+	rank = uint64(r.term)<<56 | uint64(r.floor)<<48 | uint64(r.log)<<40 | uint64(r.barrier)<<32 | uint64(r.acked)<<24 |
+		uint64(r.runs)<<20 | uint64(r.voted)<<16 | uint64(r.told)<<12 | uint64(r.restart)<<8
+	for i, flag := range [...]bool{r.odd, r.knows, r.shuns, r.marked} {
+		if flag {
+			rank |= 1 << i
+		}
+	}
+	return rank
+}

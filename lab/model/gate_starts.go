@@ -1,0 +1,115 @@
+package model
+
+import "slices"
+
+// These shapes of the gate drop its assumption that some disk keeps each write. A
+// second history can then begin, and the terms must say so before it commits
+// anything: by a higher count of cold starts always, and by a higher era if no disk
+// did worse than come back empty.
+
+// losses is a set of ways in which a disk can lose writes.
+type losses uint8
+
+const (
+	emptyDisks losses = 1 << iota
+	oldDisks
+)
+
+const (
+	noColdStart = "a second history commits with no new cold start"
+	noEra       = "lost disks lose a write with no new era"
+	falseAlarm  = "a cold start or an era is counted for one restart or one disk"
+)
+
+// A term has three bits for elections, and two each for cold starts and eras.
+const (
+	coldStartShift = 3
+	eraShift       = 5
+)
+
+// lose gives a stopped replica an empty disk, or its own from any earlier time.
+func (sh shape) lose(s gate, i int, emit step[gate]) {
+	log := s.replicas[i].log
+	// Campaigns are numbered in order of time, so a log's older states are its low bits.
+	for kept := range 8 {
+		n := s
+		old := &n.replicas[i]
+		old.log = log & (1<<kept - 1)
+		if old.log == log || old.log != 0 && sh.loses&oldDisks == 0 {
+			continue
+		}
+		old.term = s.position(old.log) / 2
+		old.knows = old.log&s.informed != 0
+		old.refill = 0
+		name := "rollBack"
+		if old.log == 0 {
+			name = "wipe"
+			n.wiped++
+		} else {
+			n.rolledBack = true
+		}
+		// With no log at all, nothing starts.
+		if slices.ContainsFunc(n.replicas[:sh.replicas], func(r replica) bool { return r.log != 0 }) {
+			emit(name, 0, false, n, "")
+		}
+	}
+}
+
+// refillPartly gives an empty replica the first entry, as a catch-up that is cut short does.
+func (sh shape) refillPartly(s gate, i int, emit step[gate]) {
+	if sh.loses != 0 && s.replicas[i].log == 0 {
+		s.replicas[i].log = 1
+		emit("refillPartly", 0, false, s, "")
+	}
+}
+
+// startTerm returns the lowest term that a poll by this list may give.
+func (sh shape) startTerm(s *gate, newList bool, best uint8) uint8 {
+	if sh.loses == 0 {
+		return 0
+	}
+	var last uint8
+	for _, r := range s.replicas[:sh.replicas] {
+		last = max(last, s.position(r.log)/2)
+	}
+	usable := func(r replica) bool { return r.log != 0 && r.refill == 0 || r.refill != 0 && r.refill <= best }
+	running := func(r replica) bool {
+		return r.restart == 0 && (s.position(r.log) >= r.floor || is("runsBelowFloor"))
+	}
+	lost := !sh.majority(s, newList, usable)
+	if is("halfIsEnough") {
+		lost = sh.majority(s, newList, func(r replica) bool { return !usable(r) })
+	}
+	switch {
+	case lost && !is("noEra"):
+		return (last>>eraShift + 1) << eraShift
+	case !sh.majority(s, newList, running) && !is("noColdStart"):
+		return (last>>coldStartShift + 1) << coldStartShift
+	}
+	return 0
+}
+
+// checkStarts looks at an entry that its leader is about to count as committed.
+func (s *gate) checkStarts(leader replica, e int) (violation string) {
+	if leader.term>>coldStartShift > 0 && s.restarts < 2 || leader.term>>eraShift > 0 && s.wiped < 2 {
+		return falseAlarm
+	}
+	if uint8(e/2) >= s.coldFrom && leader.term>>coldStartShift < s.coldStarts {
+		return warmOutage
+	}
+	for other := range 2 * int(s.stood) {
+		history := s.campaigns[other/2].log | 1<<(other/2*2)
+		if s.counted&^leader.log&(1<<other) == 0 || history&(1<<e) != 0 {
+			continue
+		}
+		// The two histories share their rows up to here, so the rows hold no later count.
+		fork := s.position(history&leader.log) / 2
+		if leader.term>>coldStartShift <= fork>>coldStartShift {
+			return noColdStart
+		}
+		if leader.term>>eraShift <= fork>>eraShift && !s.rolledBack {
+			return noEra
+		}
+	}
+	return ""
+}

@@ -1,0 +1,122 @@
+// Package ownership explores a model of the three rules that make deletion need
+// proof (I13, I14 and I15), with copied disks, rollbacks and takeovers.
+// The cases are in ownership_test.go, and ../README.md describes them.
+package ownership
+
+type model struct {
+	shape
+	rules rules
+}
+
+func (m *model) is(r rules) bool { return m.rules&r != 0 }
+
+// A shape says what exists, what can go wrong, and what more is checked.
+type shape struct {
+	layers          keys // sealed on shard A at the start
+	lateUploads     keys // those of them whose upload can land again
+	newLayers       bool // blocks of serials, uploads and orphans
+	twoShards       bool // shard B can link to P
+	twoBuckets      bool
+	privateBucket   bool     // the copy has its own copy of bucket 0, and the real bucket 1
+	founding        bool     // two empty catalogs, and no record
+	copied          [2]uint8 // for each shard, the ways in which a copy of its disks is used
+	secondCopy      bool     // the copy's disks are copied too
+	takeBack        bool     // the operator can also give the record back to the original
+	failovers       bool
+	deposedRun      bool // the last deposed leader goes on
+	powerCuts       bool
+	lateWrites      int  // how many abandoned writes can be on their way at once
+	forgetOvertaken bool // forget those that only ABA could let in
+	false404        bool
+	shardDown       bool // the original's shard A can stay down
+	restarts        bool // the original can stop cleanly, and start again
+	copyStartsLast  bool // the copy starts when the original has granted a pin and stopped
+	timed           bool // a running original gets a write through during the copy's wait
+	restless        bool // the leader moves after every step of the wait
+	search          bool // a cold start is followed by the search for lost commits
+	searchWithout   searchRules
+	oneCut          bool  // the original's shard A loses power once
+	coarse          bool  // a read and its judgement are one step, and no reply is lost
+	unsealed        bool  // the layers begin open and held, and are sealed later
+	earlyTickets    bool  // a ticket for a denial can be given while the link still exists
+	acceptance      bool  // the operator is shown findings, and can accept their loss
+	erasures        uint8 // how often somebody deletes the record of shard A
+	maxWrites       uint8
+	check           checks
+}
+
+// Each of these breaks one rule. The protocol as it stands has none of them.
+type rules uint64
+
+const (
+	// I13: absence proves nothing.
+	anyOrphan              rules = 1 << iota // any object with no row is deleted
+	noOrphanSweep                            // no object without a row is deleted
+	wholeBlockIsOurs                         // all of a block counts as issued
+	dropOn404                                // recovery drops a layer that seems missing
+	onlyMissingRefuses                       // the descendants of a marked layer can be pinned
+	missingRefusesLink                       // a marked layer takes no hold for a link's repeated pin
+	blankGoesOn                              // a blank majority does not enter recovery
+	acceptsUnshown                           // an acceptance covers findings that came after those shown
+	resumeBeforeAcceptance                   // deletion can resume while a link is marked
+	recreatesRecord                          // a shard creates its record again when it is missing
+
+	// I14: IDs are unique without a clock. The model "serial" has the IDs of holds.
+	blockOnDisk     // a block of serials is copied with the disks
+	blockPerProcess // a block of serials outlives its epoch
+
+	// I15: the bucket fences the catalog.
+	noCommitFirst           // a write names the last commit, and takes no new number
+	noNumber                // a record names only the epoch
+	countedEpochs           // epochs are counted, and have no random value
+	unacknowledged          // a write names a commit that may yet be lost
+	forgetsEpochs           // the catalog forgets its earlier epochs
+	noCheck                 // any record may be replaced
+	unconditional           // a write has no condition
+	firstBucketOnly         // only the first bucket has a record
+	ownBucketOnly           // a DELETE needs only the record in its own bucket
+	noTimer                 // an idle shard does not write
+	noWriteOnStop           // a clean stop writes nothing
+	noStopMark              // the last value is not marked as final
+	grantsWhileStopping     // grants go on after the final value's commit
+	readThenDelete          // reading its own record is enough to delete
+	releaseUnrecorded       // a link is released before a write covers its condemnation
+	denyUnrecorded          // a link is denied before a write covers the ticket
+	denyDyingLink           // a link that is condemned, but not yet released, is denied
+	denyWhilePaused         // a shard in recovery denies a link
+	oneBatch                // a condemned chain is deleted in any order
+	releaseBeforeChildren   // a link is released before its children are deleted
+	foreignStillGrants      // a shard with a foreign record grants
+	foreignStillDeletes     // a shard with a foreign record deletes what was covered
+	verdictOutsideCommit    // a deposed leader can declare a record foreign
+	refusalIsForeign        // a refused write means a foreign record
+	absentIsForeign         // a 404 means a foreign record
+	founderGrants           // a new shard grants before it has created its record
+	grantAtOnce             // a cold start grants before it has read the record
+	noWait                  // a cold start writes at once
+	markEndsWait            // a start that has seen a final value may replace any value at once
+	shardsDecideAlone       // the wait ignores the other shards
+	silenceIsAnAnswer       // the wait ignores a shard that does not answer
+	answersWithoutReading   // a shard answers "not foreign" without a recent read
+	timePerEpoch            // each epoch counts the wait from the beginning
+	confirmationPerEpoch    // a new epoch forgets that the record was found after the wait
+	answersPerEpoch         // a new epoch forgets which shards have answered
+	startKeepsTime          // a cold start or a takeover keeps the time that was waited before it
+	startKeepsConfirmation  // a cold start keeps the confirmation from before it
+	startKeepsAnswers       // a cold start keeps the answers from before it
+	takeoverFlag            // a takeover accepts any record, until a write succeeds
+	noRecordAcceptedForEver // the acceptance of a missing record outlives the write that follows
+	checkBeforeTakeover     // recovery checks the bucket before it has the record
+)
+
+// Each of these breaks one rule of the search for lost commits after a cold start.
+type searchRules uint8
+
+const (
+	noListing              searchRules = 1 << iota // the rest of the shard's block is not listed
+	anyLaterObject                                 // any object that the shard has not issued counts as a trace
+	noRepeatedPins                                 // the other shards do not repeat their links' pins
+	condemnsWhileSearching                         // only deletion waits for the search
+	brokenLinkIgnored                              // a link whose parent the shard has lost does not pause it
+	anyBrokenLink                                  // any link whose parent is not whole counts as a trace
+)

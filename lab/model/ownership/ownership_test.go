@@ -1,0 +1,279 @@
+// Each exploration has one goroutine, and the race detector would only slow it
+// tenfold. `make test` runs these through `make model`.
+
+//go:build !race
+
+package ownership
+
+import (
+	"flag"
+	"strings"
+	"testing"
+)
+
+type testCase struct {
+	name  string
+	shape shape
+	rules rules
+	want  string // the violation, or "" if every property holds
+}
+
+func (s shape) with(c checks) shape {
+	s.check |= c
+	return s
+}
+
+func ways(a, b uint8) [2]uint8 { return [2]uint8{a, b} }
+
+const moves = onlyForward | noABA
+
+var (
+	// One history.
+	healthy         = shape{layers: P, lateUploads: P, failovers: true, deposedRun: true, powerCuts: true, lateWrites: 2, false404: true, check: progress | moves}
+	healthyRestarts = shape{layers: P, restarts: true, failovers: true, deposedRun: true, powerCuts: true, lateWrites: 1, false404: true, check: progress | moves}
+	healthyBuckets  = shape{layers: P | C, twoBuckets: true, failovers: true, deposedRun: true, powerCuts: true, lateWrites: 1, false404: true, forgetOvertaken: true, check: progress | onlyForward}
+	healthyLink     = shape{layers: P, twoShards: true, failovers: true, powerCuts: true, lateWrites: 1, forgetOvertaken: true, check: progress | leavesFirst}
+	healthyChain    = shape{layers: P | C | G, newLayers: true, failovers: true, check: progress | leavesFirst | uniqueIDs}
+
+	// Two or three histories of one shard, with nothing assumed about time.
+	clone       = shape{layers: P, copied: ways(beside|oldDisks, 0), failovers: true, deposedRun: true, powerCuts: true, lateWrites: 1}
+	cloneChain  = shape{layers: P | C | G, copied: ways(beside|oldDisks, 0), failovers: true}
+	buckets     = shape{layers: P | C, twoBuckets: true, copied: ways(beside|oldDisks, 0), failovers: true, lateWrites: 1, forgetOvertaken: true}
+	twoRoots    = shape{layers: X | Y, twoBuckets: true, copied: ways(beside, 0), coarse: true, check: oneWinner}
+	rollback    = shape{layers: P, copied: ways(oldDisks, 0), failovers: true, powerCuts: true, lateWrites: 1}
+	lostDisks   = shape{layers: P | C, copied: ways(blank, 0), failovers: true, lateWrites: 1, check: untilResume}
+	takeover    = shape{layers: P | C, lateUploads: C, copied: ways(forced, 0), false404: true, coarse: true}
+	takeLate    = shape{layers: P, copied: ways(forced, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true}
+	takeBoth    = shape{layers: P, twoBuckets: true, copied: ways(forced, 0), failovers: true}
+	retake      = shape{layers: P, copied: ways(restored, 0), takeBack: true, lateWrites: 1, coarse: true}
+	takeTwice   = shape{layers: P, copied: ways(restored, 0), secondCopy: true, coarse: true}
+	orphans     = shape{newLayers: true, copied: ways(beside|oldDisks, 0), coarse: true}
+	orphanForce = shape{newLayers: true, copied: ways(blank, 0), coarse: true}
+	founders    = shape{newLayers: true, founding: true, failovers: true, false404: true, check: oneFounder | uniqueIDs}
+
+	// Two shards and a link.
+	linkClone   = shape{layers: P, twoShards: true, copied: ways(beside, beside), coarse: true}
+	linkBackA   = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), failovers: true}
+	linkBackB   = shape{layers: P, twoShards: true, copied: ways(0, oldDisks|crossed), failovers: true}
+	linkForceA  = shape{layers: P, twoShards: true, copied: ways(forced, 0), false404: true, coarse: true}
+	linkForceB  = shape{layers: P, twoShards: true, copied: ways(0, forced), false404: true, coarse: true}
+	linkRestore = shape{layers: P, twoShards: true, copied: ways(blank, blank), coarse: true}
+
+	// A copy beside an original that runs, and reaches the bucket.
+	live         = shape{layers: P, copied: ways(beside|restored, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true}
+	liveShards   = shape{layers: P, twoShards: true, copied: ways(beside, beside), shardDown: true, timed: true, coarse: true}
+	liveBuckets  = shape{layers: P, twoBuckets: true, privateBucket: true, copied: ways(beside, 0), failovers: true, timed: true}
+	liveRestarts = shape{layers: P, copied: ways(beside, 0), restarts: true, failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true, check: originalStays}
+	stopped      = shape{layers: P, copied: ways(beside, 0), restarts: true, copyStartsLast: true, failovers: true, timed: true, check: originalStays}
+
+	// The wait, while leaders keep moving, and on disks that have been through a wait before.
+	restless  = shape{twoShards: true, powerCuts: true, restless: true, coarse: true, check: progress}
+	liveAgain = shape{twoShards: true, copied: ways(beside, beside), oneCut: true, shardDown: true, timed: true, coarse: true, check: originalStays}
+
+	// The search for lost commits.
+	searchUploads      = shape{layers: P, newLayers: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: tracedKept}
+	searchBesideCopy   = shape{newLayers: true, copied: ways(beside, 0), oneCut: true, search: true, coarse: true}
+	searchLink         = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), search: true, failovers: true, coarse: true, check: linksToo | parentKept}
+	searchSeal         = shape{layers: P, unsealed: true, twoShards: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: parentKept}
+	searchBesideForced = shape{layers: P, twoShards: true, copied: ways(0, forced), oneCut: true, search: true, coarse: true}
+	searchHealthy      = shape{layers: P, twoShards: true, powerCuts: true, restless: true, search: true, coarse: true, check: progress}
+
+	// Findings, their acceptance, and a record that somebody deletes.
+	acceptOrphans   = shape{newLayers: true, copied: ways(beside, 0), acceptance: true, coarse: true}
+	acceptMarks     = shape{layers: P | C, copied: ways(forced, 0), acceptance: true, false404: true, coarse: true}
+	acceptLink      = shape{layers: P, unsealed: true, twoShards: true, copied: ways(blank, 0), acceptance: true, coarse: true}
+	acceptLinkMarks = shape{layers: P, twoShards: true, copied: ways(blank, 0), acceptance: true, false404: true, coarse: true}
+	erased          = shape{layers: P, copied: ways(beside, 0), erasures: 1, failovers: true, coarse: true}
+	erasedTwice     = shape{layers: P, copied: ways(beside, 0), erasures: 2, coarse: true}
+	erasedLate      = shape{layers: P, copied: ways(beside, 0), erasures: 2, lateWrites: 1, coarse: true}
+
+	// The denial of a link.
+	denial       = shape{layers: P, twoShards: true, copied: ways(0, oldDisks), earlyTickets: true, coarse: true}
+	denialPaused = shape{layers: P, twoShards: true, copied: ways(0, blank), earlyTickets: true, coarse: true, check: untilResume}
+)
+
+func (s shape) without(r searchRules) shape {
+	s.searchWithout = r
+	return s
+}
+
+func (s shape) only(c checks) shape {
+	s.check = c
+	return s
+}
+
+func chain(writes uint8) shape {
+	return shape{layers: P | C | G, coarse: true, maxWrites: writes, check: neverClean}
+}
+
+func linkedChain(writes uint8) shape {
+	return shape{layers: P, twoShards: true, coarse: true, maxWrites: writes, check: neverClean}
+}
+
+func (s shape) plain() shape {
+	s.lateWrites = 0
+	s.deposedRun = false
+	s.powerCuts = false
+	return s
+}
+
+var cases = []testCase{
+	// The protocol as it stands.
+	{"holds/healthy", healthy, 0, ""},
+	{"holds/healthyRestarts", healthyRestarts, 0, ""},
+	{"large/holds/healthyBuckets", healthyBuckets, 0, ""},
+	{"holds/healthyLink", healthyLink, 0, ""},
+	{"holds/healthyChain", healthyChain, 0, ""},
+	{"large/holds/clone", clone.with(moves), 0, ""},
+	{"holds/cloneChain", cloneChain, 0, ""},
+	{"large/holds/buckets", buckets.with(onlyForward), 0, ""},
+	{"holds/bucketsOneWinner", twoRoots, 0, ""},
+	{"holds/rollback", rollback.with(everyGrant), 0, ""},
+	{"holds/lostDisks", lostDisks, 0, ""},
+	{"holds/takeover", takeover, 0, ""},
+	{"large/holds/takeLate", takeLate.with(onlyForward), 0, ""},
+	{"large/holds/takeBoth", takeBoth.with(onlyForward), 0, ""},
+	{"holds/retake", retake.with(moves), 0, ""},
+	{"holds/takeTwice", takeTwice.with(moves), 0, ""},
+	{"holds/strays", orphans.with(uniqueIDs), 0, ""},
+	{"holds/strayForce", orphanForce.with(uniqueIDs), 0, ""},
+	{"holds/founders", founders, 0, ""},
+	{"large/holds/linkClone", linkClone, 0, ""},
+	{"holds/linkBackA", linkBackA, 0, ""},
+	{"large/holds/linkBackB", linkBackB, 0, ""},
+	{"holds/linkForceA", linkForceA, 0, ""},
+	{"holds/linkForceB", linkForceB, 0, ""},
+	{"large/holds/linkRestore", linkRestore, 0, ""},
+	{"holds/live", live.with(originalStays | originalSafe), 0, ""},
+	{"large/holds/liveShards", liveShards.with(originalStays), 0, ""},
+	{"holds/liveBuckets", liveBuckets.with(originalStays | originalSafe), 0, ""},
+	{"large/holds/liveRestarts", liveRestarts, 0, ""},
+	{"holds/stopped", stopped, 0, ""},
+	{"holds/restless", restless, 0, ""},
+	{"holds/liveAgain", liveAgain, 0, ""},
+	{"holds/searchUploads", searchUploads, 0, ""},
+	{"large/holds/searchBesideCopy", searchBesideCopy, 0, ""},
+	{"holds/searchLink", searchLink, 0, ""},
+	{"holds/searchSeal", searchSeal, 0, ""},
+	{"large/holds/searchBesideForced", searchBesideForced, 0, ""},
+	{"holds/searchHealthy", searchHealthy, 0, ""},
+	{"holds/acceptStrays", acceptOrphans, 0, ""},
+	{"holds/acceptMarks", acceptMarks, 0, ""},
+	{"holds/acceptLink", acceptLink, 0, ""},
+	{"holds/acceptLinkMarks", acceptLinkMarks, 0, ""},
+	{"holds/erased", erased, 0, ""},
+	{"holds/erasedTwice", erasedTwice, 0, ""},
+	{"holds/denial", denial, 0, ""},
+	{"holds/denialPaused", denialPaused, 0, ""},
+
+	// Each rule is needed.
+	{"without/anyStray", orphans, anyOrphan, lostOwn},
+	{"without/noStraySweep", healthy, noOrphanSweep, stuck},
+	{"without/wholeBlockIsOurs", orphans, wholeBlockIsOurs, lostOwn},
+	{"without/blockOnDisk", orphans.with(uniqueIDs), blockOnDisk, twice},
+	{"without/dropOn404", takeover, dropOn404, lostBytes},
+	{"without/blankGoesOn", lostDisks, blankGoesOn, lostOrig},
+	{"without/firstBucketOnly", liveBuckets.with(originalSafe), firstBucketOnly, lostBytes},
+	{"without/countedEpochs", clone, countedEpochs, lostBytes},
+	{"without/noNumber", clone, noNumber, lostBytes},
+	{"without/unacknowledged", healthy.plain().only(progress), unacknowledged, stuck},
+	{"without/forgetsEpochs", healthy, forgetsEpochs, stuck},
+	{"without/noCheck", clone, noCheck, lostBytes},
+	{"without/unconditional", clone.plain(), unconditional, lostBytes},
+	{"without/noTimer", live.with(originalStays), noTimer, displaced},
+	{"without/noWriteOnStop", stopped, noWriteOnStop, displaced},
+	{"without/readThenDelete", clone, readThenDelete, lostBytes},
+	{"without/releaseUnrecorded", linkBackB, releaseUnrecorded, lostBytes},
+	{"without/denyUnrecorded", linkBackB, denyUnrecorded, lostBytes},
+	{"without/foreignStillGrants", rollback.with(everyGrant), foreignStillGrants, badPin},
+	{"without/shardsDecideAlone", liveShards.with(originalStays), shardsDecideAlone, displaced},
+	{"without/verdictOutsideCommit", healthy, verdictOutsideCommit, falseAlarm},
+	{"without/refusalIsForeign", healthy, refusalIsForeign, falseAlarm},
+	{"without/absentIsForeign", healthy, absentIsForeign, falseAlarm},
+	{"without/founderGrants", founders, founderGrants, twoFounders},
+	{"without/noWait", live.with(originalStays), noWait, displaced},
+	{"without/markEndsWait", liveRestarts, markEndsWait, displaced},
+	{"without/ownBucketOnly", twoRoots, ownBucketOnly, lostBoth},
+	{"without/takeoverFlag", takeTwice.with(onlyForward), takeoverFlag, notForward},
+	{"without/checkBeforeTakeover", takeover, checkBeforeTakeover, lostBytes},
+	{"without/blockPerProcess", orphans, blockPerProcess, lostOwn},
+	{"without/onlyMissingRefuses", takeover, onlyMissingRefuses, badPin},
+	// Either of these two rules protects a parent that is sealed and only marked.
+	{"without/missingRefusesLink", linkForceA, missingRefusesLink | resumeBeforeAcceptance, lostBytes},
+	{"without/noCommitFirst", live.with(originalStays), noCommitFirst, displaced},
+	{"without/noStopMark", stopped, noStopMark, displaced},
+	{"without/grantAtOnce", rollback.with(everyGrant), grantAtOnce, badPin},
+	{"without/oneBatch", healthyChain, oneBatch, notLeaves},
+	{"without/releaseBeforeChildren", healthyLink, releaseBeforeChildren, notLeaves},
+	{"without/grantsWhileStopping", stopped, grantsWhileStopping, displaced},
+	{"without/silenceIsAnAnswer", liveShards.with(originalStays), silenceIsAnAnswer, displaced},
+	{"without/answersWithoutReading", liveShards.with(originalStays), answersWithoutReading, displaced},
+	{"without/timePerEpoch", restless, timePerEpoch, stuck},
+	{"without/confirmationPerEpoch", restless, confirmationPerEpoch, stuck},
+	{"without/answersPerEpoch", restless, answersPerEpoch, stuck},
+	{"without/startKeepsTime", liveRestarts, startKeepsTime, displaced},
+	{"without/startKeepsConfirmation", liveRestarts, startKeepsConfirmation, displaced},
+	{"without/startKeepsAnswers", liveAgain, startKeepsAnswers, displaced},
+	{"without/noListing", searchUploads.without(noListing), 0, lostTraced},
+	{"without/anyLaterObject", searchBesideCopy.without(anyLaterObject), 0, falseLoss},
+	{"without/noRepeatedPins", searchLink.without(noRepeatedPins), 0, lostBytes},
+	{"without/condemnsWhileSearching", searchLink.without(condemnsWhileSearching), 0, lostTraced},
+	{"without/brokenLinkIgnored", searchSeal.without(brokenLinkIgnored), 0, lostUnaccepted},
+	{"without/anyBrokenLink", searchBesideForced.without(anyBrokenLink), 0, falseLoss},
+	{"without/denyDyingLink", denial, denyDyingLink, lostBytes},
+	{"without/denyWhilePaused", denialPaused, denyWhilePaused, lostOrig},
+	{"without/acceptsUnshown", acceptOrphans, acceptsUnshown, lostOwn},
+	{"without/resumeBeforeAcceptance", acceptLink, resumeBeforeAcceptance, lostUnaccepted},
+	{"without/recreatesRecord", erased, recreatesRecord, lostBytes},
+	{"without/noRecordAcceptedForEver", erasedTwice, noRecordAcceptedForEver, lostBytes},
+
+	// These rules are only slack in these shapes.
+	{"large/slack/resumeBeforeAcceptance", linkForceA, resumeBeforeAcceptance, ""},
+	{"slack/firstBucketOnlySameBuckets", buckets, firstBucketOnly, ""},
+	{"large/slack/foreignStillDeletes", clone, foreignStillDeletes, ""},
+
+	// What the rules do not prevent.
+	{"residual/copyWins", clone.with(originalSafe), 0, lostOrig},
+	{"residual/oldDisksWin", rollback.with(originalSafe), 0, lostOrig},
+	{"residual/lostPinLeavesNoTrace", searchUploads.with(originalSafe), 0, lostOrig},
+	{"residual/loserGrants", clone.with(everyGrant), 0, badPin},
+	{"residual/linkOnLostCommit", linkBackA.with(linksToo), 0, lostBytes},
+	{"residual/shardsSplit", linkClone.with(linksToo), 0, lostBytes},
+	{"residual/deleteAfterTakeover", takeover.with(lateDeletesToo), 0, badPin},
+	{"residual/deleteAfterTakeoverTwoBuckets", takeBoth.with(lateDeletesToo), 0, badPin},
+	{"residual/lostHoldAfterResume", lostDisks.with(originalSafe), 0, lostOrig},
+	{"residual/copyWinsAfterFinal", liveRestarts.with(afterFinalToo), 0, displaced},
+	{"residual/staleMarkAccepted", acceptMarks.with(intactKept), 0, intactLost},
+	{"residual/lateCreate", erasedLate, 0, lostBytes},
+
+	// How many writes a dead chain needs. To find that everything was reclaimed means that they are enough.
+	{"chain/wholeChainOneWrite", chain(1), 0, reclaimed},
+	{"chain/acrossALinkOneWrite", linkedChain(1), 0, ""},
+	{"chain/acrossALinkTwoWrites", linkedChain(2), 0, reclaimed},
+}
+
+var large = flag.Bool("large", false, "also explore the shapes that take minutes and gigabytes")
+
+func TestOwnership(t *testing.T) {
+	// A few cases run at once, however many cores there are, to bound the memory.
+	slots := make(chan struct{}, 4)
+	for _, c := range cases {
+		if strings.HasPrefix(c.name, "large/") && !*large {
+			continue
+		}
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			m := &model{c.shape, c.rules}
+			got := explore(m)
+			t.Logf("%d states. %s", got.states, got.violation)
+			for n, step := range got.trace {
+				t.Logf("%2d. %s", n+1, m.describe(step))
+			}
+			if got.violation != c.want {
+				t.Errorf("found %q, want %q", got.violation, c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package ownership
+
+// Six properties are checked in every shape:
+//   - A history that contains a record of its shard has every byte of every
+//     chain that it holds. Above a link, the commit that granted the link's hold
+//     must also be in line with the parent shard's record. A DELETE that was
+//     cleared before a takeover is excused.
+//     So is an object whose loss the operator accepted.
+//   - Such a history grants no pin on bytes that have gone.
+//   - What lies under a marked link stays until the operator accepts the loss.
+//   - A layer that only one history has issued stays while that history holds it.
+//   - The original's cluster never declares a record foreign while it contains them all.
+//   - The original's shard A, which loses nothing, never says that it has lost commits.
+//
+// A shape can ask for more.
+type checks uint32
+
+const (
+	progress       checks = 1 << iota // from every state, fair steps reclaim everything, and all shards grant
+	leavesFirst                       // no DELETE of a parent is sent before its children's
+	uniqueIDs                         // no key is issued twice
+	originalSafe                      // the original keeps its bytes, whoever has the record
+	originalStays                     // the original never loses a record
+	everyGrant                        // no history at all grants a pin on bytes that have gone
+	untilResume                       // lost holds keep their bytes until the operator resumes
+	lateDeletesToo                    // no DELETE is excused
+	linksToo                          // a link's parent is kept, whatever happened on its shard
+	oneWinner                         // the two clusters do not both lose bytes
+	oneFounder                        // a history that has granted is never outside the record
+	onlyForward                       // a write extends what it replaces, unless the operator saw that very value
+	noABA                             // a write that has been overtaken never lands
+	intactKept                        // no acceptance drops a chain that has all its bytes
+	afterFinalToo                     // an epoch that follows a final value is promised its record at once
+	tracedKept                        // until the resume, old disks keep the parent of a lost layer in the block that they were using
+	parentKept                        // until the resume, a link's parent stays, even if it has lost its seal
+	neverClean                        // fails if everything can be reclaimed; it counts writes
+)
+
+const (
+	issuedTwice = iota + 1
+	parentFirst
+	pinnedNothing
+	wentBack
+	cameAgain
+	criedWolf
+	droppedIntact
+	criedLoss
+)
+
+const (
+	lostBytes      = "the history in the record lost bytes"
+	lostOrig       = "the original lost bytes"
+	lostOwn        = "a layer was deleted by a history that never issued it"
+	lostUnaccepted = "bytes under a marked link went before their loss was accepted"
+	intactLost     = "an intact chain was dropped"
+	lostBoth       = "both clusters lost bytes"
+	falseAlarm     = "a false alarm needs an operator"
+	falseLoss      = "a shard that lost nothing says that it has lost commits"
+	lostTraced     = "a lost commit had left a trace, and what it kept was deleted"
+	displaced      = "the original lost a record"
+	twoFounders    = "a founder that lost has granted"
+	reclaimed      = "everything was reclaimed"
+	twice          = "a key was issued twice"
+	notLeaves      = "a parent was deleted before its child"
+	notForward     = "a record was replaced by a point that does not follow it"
+	aba            = "an overtaken write landed (ABA)"
+	badPin         = "a pin was granted on bytes that have gone"
+)
+
+// inRecord counts the records of its shard, in the real buckets, that a history contains.
+func (m *model) inRecord(s *state, h *history) (n uint8) {
+	for b := range m.records() {
+		if p := s.lastValue(h.shard, b); p == 0 || s.contains(h.head, p) {
+			n++
+		}
+	}
+	return n
+}
+
+// needs returns the objects under some of a history's layers.
+func (m *model) needs(s *state, h *history, k keys, anyLink bool) keys {
+	if h.shard == shardA {
+		return (k &^ L).chain() & (m.layers | X | Y | Z)
+	}
+	r := s.record[shardA][0]
+	if k&D != 0 && h.linkGrant != 0 && (anyLink || s.contains(r, h.linkGrant) || s.contains(h.linkGrant, r)) {
+		return D | P
+	}
+	return k & D
+}
+
+func (m *model) granted(s *state, h *history, k keys) {
+	all := m.check&everyGrant != 0
+	if (all || m.inRecord(s, h) > 0 && m.check&oneWinner == 0) && m.needs(s, h, k, all)&^s.objects&^s.killed&^s.conceded != 0 {
+		s.bad = pinnedNothing
+	}
+}
+
+func (m *model) violation(s *state) string {
+	if s.bad != 0 {
+		return []string{issuedTwice: twice, parentFirst: notLeaves, pinnedNothing: badPin,
+			wentBack: notForward, cameAgain: aba, criedWolf: falseAlarm, droppedIntact: intactLost, criedLoss: falseLoss}[s.bad]
+	}
+	var losers uint8
+	for i := range s.h {
+		h := &s.h[i]
+		original := i == 0 || i == 2 && m.twoShards
+		in := m.inRecord(s, h)
+		if h.status == unused || h.status == off && !original {
+			continue // a copy is judged once it has started
+		}
+		held := (h.held | h.dropped) &^ h.open
+		absent := ^(s.objects | s.killed | s.conceded | h.gone)
+		lost := m.needs(s, h, held, m.check&linksToo != 0) & absent
+		lostAny := m.needs(s, h, held, true) & absent
+		if lostAny != 0 {
+			losers |= 1 << h.cluster
+		}
+		shared := keys(0)
+		for j := range s.h {
+			if j != i {
+				shared |= s.h[j].issued
+			}
+		}
+		switch {
+		case h.recovery == fencing || h.recovery == scanning:
+		case h.held&D != 0 && h.underMark&absent != 0:
+			return lostUnaccepted
+		case lost != 0 && in > 0 && m.check&oneWinner == 0:
+			return lostBytes
+		case lost&h.issued&^shared != 0:
+			return lostOwn
+		case lostAny != 0 && original && (m.check&originalSafe != 0 || m.check&untilResume != 0 && !s.resumed):
+			return lostOrig
+		}
+		switch {
+		case m.check&originalStays != 0 && original && in < m.records() && m.entitled(s):
+			return displaced
+		case m.check&oneFounder != 0 && h.issued != 0 && in == 0:
+			return twoFounders
+		}
+	}
+	parentGone := s.objects&P == 0 && !s.resumed
+	switch {
+	case m.check&tracedKept != 0 && parentGone && s.h[0].held&s.h[0].live&s.traceable != 0:
+		return lostTraced
+	case m.check&parentKept != 0 && parentGone && s.h[2].held&D != 0:
+		return lostTraced
+	case m.check&oneWinner != 0 && losers == 3:
+		return lostBoth
+	case m.check&neverClean != 0 && m.clean(s) && (!m.twoShards || s.used&D != 0):
+		return reclaimed
+	}
+	return ""
+}
+
+// entitled says whether the original is promised its records. It is while any of
+// its shards runs, has written since it started and is not stopping. It also is
+// after a clean stop that followed a grant which the copy lacks.
+func (m *model) entitled(s *state) bool {
+	if m.restarts {
+		return s.h[0].warm || m.copyStartsLast
+	}
+	return s.h[0].status == running || s.h[2].status == running
+}
+
+func (m *model) clean(s *state) bool {
+	for i := range s.h {
+		if h := &s.h[i]; h.status != unused && (!m.grants(h) || h.waitsSince != 0 || h.open|h.live|h.condemned|h.held != 0) {
+			return false
+		}
+	}
+	return s.objects == 0
+}

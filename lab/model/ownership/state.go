@@ -1,0 +1,234 @@
+package ownership
+
+import "math/bits"
+
+// keys is a set of layers. On shard A, P is a root, C is its child and G is the
+// child of C. X, Y and Z are new children of P: X and Y are the first block of
+// serials, and Z is the second. On shard B, L is a link to P, and D is its child.
+type keys uint8
+
+const (
+	P keys = 1 << iota
+	C
+	G
+	X
+	Y
+	Z
+	L
+	D
+)
+
+const (
+	keyNames = "PCGXYZLD"
+	shardA   = 0
+	shardB   = 1
+)
+
+var (
+	ofShard  = [2]keys{P | C | G | X | Y | Z, L | D}
+	ofBucket = [2]keys{C | X | Z | D, P | G | Y} // when there are two
+	children = [8]keys{0: C | X | Y | Z, 1: G, 6: D}
+)
+
+func (k keys) index() int { return bits.TrailingZeros8(uint8(k)) }
+
+// each yields the members of a set.
+func (k keys) each(yield func(keys) bool) {
+	for ; k != 0; k &= k - 1 {
+		if !yield(k & -k) {
+			return
+		}
+	}
+}
+
+// chain adds the ancestors on the same shard.
+func (k keys) chain() keys {
+	for i := 7; i >= 0; i-- {
+		if k&children[i] != 0 {
+			k |= 1 << i
+		}
+	}
+	return k
+}
+
+// A point is a commit, named by its epoch's random value and its number. It is
+// also the content of a record, and so its ETag. Zero means no record.
+type point uint8
+
+// A round is one attempt to read, judge and write a shard's records.
+type round struct {
+	late    bool     // the first read began after the time of the wait was over
+	reads   uint8    // how many buckets have answered
+	read    [2]point // what they said
+	names   point    // what is being written; zero before the judgement
+	written uint8    // the buckets that have accepted it, as bits
+	covers  keys     // what was condemned at that point
+	ticket  bool     // a ticket for a denial had been given at that point
+}
+
+// A wait is how far a history has got since its last cold start or takeover.
+type wait struct {
+	time      uint8 // counted in steps; see waitLength
+	confirmed bool  // it has found its history in a record that it read after that time
+	answered  bool  // the other shard has said that it is confirmed
+	searching bool
+	unlisted  keys // what the search has yet to look for in the bucket
+}
+
+const (
+	unused = iota
+	off
+	running
+)
+
+// The phases of a recovery.
+const (
+	normal   = iota
+	fencing  // it has not yet written the record
+	scanning // it has not yet checked the bucket and the links
+	paused   // it grants, and waits for the operator to resume deletion
+)
+
+// The phases of a ticket, which is the first of the two calls that deny a link.
+const (
+	noTicket = iota
+	ticketGiven
+	ticketCovered
+)
+
+// A history is one line of commits of one shard, with its present leader.
+// Raft is taken as correct, so a commit is one step.
+type history struct {
+	status, shard, cluster uint8
+
+	// The catalog, which is copied with the disks.
+	head                  point
+	open, live, condemned keys
+	held                  keys     // by a hold or a snapshot; on shard A, L is the link's hold on P
+	ranges                keys     // the IDs that it believes it has issued
+	missing               keys     // the layers and links that are marked, because an object seemed to be missing
+	unaccounted           keys     // objects that it has found, and never issued
+	shown                 keys     // the findings that come before the serial which the operator was shown
+	accepted              [2]point // the values that the operator saw at the last takeover
+	acceptsNoRecord       bool     // the operator saw no record at the last takeover
+	foreign, owned        bool
+	unchecked             bool  // it has not found its history in the record since a cold start
+	waitsSince            point // its last commit before that start, while the wait lasts
+	wait                  wait
+	unissued              keys // the rest of the block that it is using; only where there is a search
+	recovery              uint8
+
+	// The memory of its processes.
+	round    round
+	cleared  keys // what the record allows it to delete
+	next     keys // the next serial of its block
+	stopping bool
+	ticket   uint8
+
+	// Ghost variables, which only the properties read.
+	issued, dropped, gone keys
+	underMark             keys  // what lay under its link when that was marked
+	warm                  bool  // it has written since it started
+	linkGrant             point // the commit on shard A that the link rests on
+}
+
+// A write is a conditional PUT that its sender has given up on. It can land at
+// any time, and any number of times.
+type write struct {
+	shard, store uint8
+	ifMatch, to  point
+	ordered      bool // ghost: it replaces the value that the operator saw
+	overtaken    bool // ghost: the record has had another value since
+}
+
+type state struct {
+	before  [16]uint16 // for each point, the points at or before it
+	final   uint16     // the points that are marked as a clean stop
+	h       [4]history
+	deposed struct {
+		of    uint8 // its history, plus one
+		head  point
+		round round
+	}
+	record           [2][3]point // by shard and store; store 2 is a private copy of bucket 0
+	late             [2]write
+	objects          keys
+	uploads, deletes keys // sent, and able to land for ever
+	blocks           uint8
+
+	// Ghosts.
+	points          uint8
+	clock           [2]uint8
+	used            keys // IDs that any history has issued
+	oldDoom, killed keys // cleared before a takeover; and of those, deleted after it
+	writes, epochs  uint8
+	resumed         bool
+	copyLacksPin    bool
+	cut             bool  // the one power cut has happened
+	traceable       keys  // the rest of the block that the original was using when it was copied
+	conceded        keys  // unaccounted objects that the operator saw and gave up
+	erased          point // what the record of shard A said before somebody deleted it
+	erasures        uint8
+	bad             uint8
+}
+
+func (s *state) contains(head, p point) bool { return p != 0 && s.before[head]>>p&1 != 0 }
+
+// after makes a new point that follows another.
+func (s *state) after(p point) point {
+	s.points++
+	s.before[s.points] = s.before[p] | 1<<s.points
+	return point(s.points)
+}
+
+// renumber forgets the points that nothing mentions, and numbers the others in
+// a fixed order. That keeps the model finite with no bound on commits or epochs.
+func (s *state) renumber() {
+	var now [16]point
+	var n point
+	visit := func(p *point) {
+		if *p != 0 {
+			if now[*p] == 0 {
+				n++
+				now[*p] = n
+			}
+			*p = now[*p]
+		}
+	}
+	visitRound := func(r *round) {
+		visit(&r.read[0])
+		visit(&r.read[1])
+		visit(&r.names)
+	}
+	for i := range s.h {
+		if h := &s.h[i]; h.status != unused {
+			visit(&h.head)
+			visit(&h.accepted[0])
+			visit(&h.accepted[1])
+			visit(&h.linkGrant)
+			visit(&h.waitsSince)
+			visitRound(&h.round)
+		}
+	}
+	visit(&s.erased)
+	visit(&s.deposed.head)
+	visitRound(&s.deposed.round)
+	for i := range 2 {
+		visit(&s.late[i].ifMatch)
+		visit(&s.late[i].to)
+		for j := range 3 {
+			visit(&s.record[i][j])
+		}
+	}
+	var before [16]uint16
+	var final uint16
+	for p := 1; p <= int(s.points); p++ {
+		final |= s.final >> p & 1 << now[p] &^ 1
+		for rest := s.before[p]; rest != 0 && now[p] != 0; rest &= rest - 1 {
+			before[now[p]] |= 1 << now[bits.TrailingZeros16(rest)] &^ 1
+		}
+	}
+	s.before = before
+	s.final = final
+	s.points = uint8(n)
+}

@@ -1,0 +1,161 @@
+package model
+
+import "slices"
+
+// A crashed holder whose requests are late, its fence, three shards, and forced
+// starts of any of them. The rows come in a fixed order, so a force needs
+// no copy of a disk.
+type refence struct {
+	rounds
+	forcesLeft        uint8
+	fenced, hold, had [3]bool // had: a hold that a force can bring back
+	task              [3]bool
+	known, driving    bool    // on shard 0
+	sent              bool    // RefuseHolder, which stays deliverable
+	refuses           [3]bool // its replies
+	turn              uint8   // the coordinator's place in twoRounds
+	// Some shard has had the fence ever since it was recorded. If it has also
+	// been acknowledged, or has outlived a force, it stands.
+	kept, standing bool
+}
+
+const fencedGrant = "grant to a fenced holder"
+
+func newRefence() refence { return refence{rounds: rounds{shards: 3}, forcesLeft: 3, known: true} }
+
+func refenceNext(s refence, emit step[refence]) {
+	n := s
+	do := func(name string, i int, fair bool) {
+		emit(name, i, fair, n, "")
+		n = s
+	}
+	for i := range 3 {
+		if !s.fenced[i] && s.grants(i) {
+			v := ""
+			if s.standing && s.promised(i) {
+				v = fencedGrant
+			}
+			if i == 2 { // holds on one shard are enough
+				n.hold[i], n.had[i] = true, true
+			}
+			emit("grant", i, false, n, v)
+			n = s
+		}
+		if s.fenced[i] {
+			n.hold[i] = false
+			do("drain", i, true)
+		}
+		for lost := range 4 {
+			if s.forcesLeft > 0 {
+				n.force(i, lost)
+				do([]string{"force", "forceLosingTheDrive", "forceLosingTheFence", "forceLosingAll"}[lost], i, false)
+			}
+		}
+		n.passSteps(i, do)
+	}
+	n.fenceSteps(do)
+	n.coordinate(do)
+}
+
+// force loses the drain and the drive if lost is 1, the fence too if it is 2, and the holder and its hold if it is 3.
+func (s *refence) force(i, lost int) {
+	s.forcesLeft--
+	s.fenced[i], s.task[i] = s.fenced[i] && lost < 2, false
+	s.hold[i] = lost == 0 && s.hold[i] || lost%3 != 0 && s.had[i]
+	if i == 0 {
+		s.driving = s.fenced[0] && (s.driving || lost == 1)
+		s.known, s.refuses = s.known && lost < 3, [3]bool{}
+	}
+	s.kept = s.kept && s.fenced != [3]bool{}
+	s.standing, s.recovering[i], s.lastForced = s.kept, true, uint8(i)
+	s.prepareAgain(i)
+}
+
+func (s *refence) fenceSteps(do taker) {
+	switch {
+	case !s.fenced[0]: // only a holder that is listed is sure to be fenced
+		fair := s.known
+		s.fenced[0], s.known, s.driving, s.kept = true, true, true, true
+		do("recordFence", 0, fair)
+	case !s.driving:
+		s.standing, s.kept = true, true
+		do("fenceReply", 0, false)
+	case s.refuses[1] && s.refuses[2]:
+		s.driving, s.refuses = false, [3]bool{}
+		do("driven", 0, true)
+	default:
+		s.sent = true
+		do("drive", 0, true)
+	}
+	for i := 1; i < 3 && s.sent; i++ {
+		fair := s.driving
+		s.fenced[i], s.refuses[i] = true, s.driving
+		do("refuse", i, fair)
+	}
+}
+
+// A turn is a step of a pass. A shard tells another of its fences, or, if that is itself, reports its stamp.
+type turn struct{ from, to int }
+
+// twoRounds is spelt out here, because a pass changes other shards, and so their order matters.
+func twoRounds() []turn {
+	zero, others := []turn{{0, 1}, {0, 2}, {0, 0}}, []turn{{1, 0}, {1, 1}, {2, 0}, {2, 2}}
+	if is("shard0First") {
+		return slices.Concat(zero, others, zero, others)
+	}
+	return slices.Concat(others, zero, others, zero)
+}
+
+// prepareAgain spoils the rounds if it comes between a shard's two reports, and its finish if it comes later.
+func (s *refence) prepareAgain(i int) {
+	if s.finish[i] = false; s.heard[i] == passing {
+		s.turn, s.heard = 0, [3]uint8{}
+	} else if s.heard[i] == passed {
+		s.heard[i] = changedSince
+	}
+}
+
+func (s *refence) coordinate(do taker) {
+	fair, turns := !s.recovered(), twoRounds()
+	t := turns[s.turn]
+	if s.turn++; t.from != t.to {
+		s.tell(t)
+	} else if s.heard[t.from]++; t.from == 2 {
+		s.task[2] = true
+		s.known = s.known || s.hold[2] && is("holdersOnlyInAPass")
+	}
+	if int(s.turn) == len(turns) {
+		s.sendFinishes()
+		s.turn = 0
+	}
+	do("passStep", t.from, fair)
+	s.turn, s.heard = 0, [3]uint8{}
+	do("startAgain", 0, true)
+}
+
+func (s *refence) passSteps(i int, do taker) {
+	if i > 0 { // in some other coordinator's round
+		s.tell(turn{0, i})
+		do("tell", i, false)
+		s.tell(turn{i, 0})
+		do("tellShard0", i, false)
+	}
+	if s.task[i] && s.hold[i] && !is("holdersOnlyInAPass") {
+		s.known = true
+		do("choreTellsHolder", i, true)
+	}
+	if s.finished(i) {
+		do("finish", i, true)
+	}
+}
+
+func (s *refence) tell(t turn) {
+	if !s.fenced[t.from] || s.fenced[t.to] || t.from == 0 && is("shard0TellsNobody") || t.to == 0 && is("nobodyTellsShard0") {
+		return
+	}
+	if s.fenced[t.to] = true; t.to == 0 {
+		s.known, s.driving = true, !is("toldNotDriven")
+	}
+}
+
+func refenceClean(s refence) bool { return s.recovered() && s.hold == [3]bool{} }

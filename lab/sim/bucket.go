@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+var errStore = errors.New("the store answered 503")
+
+type object struct {
+	hashPrefix int
+	store.Listed
+	intact bool
+}
+
+// A bucket stands in for store.Layers, which starts goroutines.
+type bucket struct {
+	w       *world
+	objects *btree.BTreeG[object]
+	stuck   []ids.Layer           // every DELETE of these fails
+	blocks  []uint32              // of holder numbers
+	stale   *btree.BTreeG[object] // as they were at some earlier listing
+	lied    bool                  // it has denied an object that it has
+
+	count   int // of the buckets that have records
+	records [maxShards + 1][maxBuckets]string
+	claimed map[blockClaim]bool
+}
+
+func newBucket(w *world) *bucket {
+	return &bucket{w: w, count: 1, claimed: map[blockClaim]bool{}, objects: btree.NewBTreeGOptions(func(a, b object) bool {
+		return cmp.Or(cmp.Compare(a.ID.Shard, b.ID.Shard), cmp.Compare(a.hashPrefix, b.hashPrefix), cmp.Compare(a.ID.Serial, b.ID.Serial)) < 0
+	}, btree.Options{NoLocks: true})}
+}
+
+func objectOf(id ids.Layer) object {
+	return object{hashPrefix: id.HashPrefix(), Listed: store.Listed{ID: id}}
+}
+
+func (b *bucket) intact(id ids.Layer) bool {
+	o, _ := b.objects.Get(objectOf(id))
+	return o.intact
+}
+
+func (b *bucket) has(id ids.Layer) bool {
+	_, found := b.objects.Get(objectOf(id))
+	return found
+}
+
+// put is create-only.
+func (b *bucket) put(l *layer, intact bool) {
+	if o := objectOf(l.id); !b.has(l.id) {
+		o.Size, o.Written, o.intact = l.spec.Size, dawn.Add(b.w.now).UnixMilli(), intact
+		b.objects.Set(o)
+		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
+		if w := b.w; l.deleteConfirmed && w.reach(putAfterDelete) {
+			// An adopted orphan's row is unusual and short-lived, so look at it.
+			w.client(w.upTo(min(2*w.pace, maxLate)), func() { w.once(w.check(l.id.Shard)) })
+		}
+	}
+}
+
+func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
+
+func (b *bucket) Repository() ids.Repository { return "sim" }
+func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
+}
+
+func (b *bucket) RenewAfter() time.Duration { return store.TransferLife / 3 }
+
+func (b *bucket) PresignGet(l schema.Layer) ([]store.Transfer, error) {
+	return make([]store.Transfer, l.Spec.Objects()), nil
+}
+
+// ClaimHolders may claim a block although it fails.
+func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _ error) {
+	b.w.sleep(b.w.delay())
+	for block = lowest; slices.Contains(b.blocks, block); block++ {
+	}
+	b.blocks = append(b.blocks, block)
+	if b.w.sleep(b.w.delay()); b.fails() {
+		return 0, errStore
+	}
+	return block, nil
+}
+
+func (b *bucket) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts, err := b.Verify(ctx, layers)
+	for _, l := range layers {
+		if verdicts[l.ID] && b.denies(layerDenied) {
+			verdicts[l.ID] = false
+		}
+	}
+	return verdicts, err
+}
+
+func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	for i, cursor := range from {
+		pages[i].Listed, pages[i].More, pages[i].Err = b.List(ctx, cursor.After, cursor.HashPrefix)
+	}
+	return pages
+}
+
+func (b *bucket) Verify(_ context.Context, layers []schema.Layer) (verdicts catalog.Verdicts, err error) {
+	if len(layers) == 0 {
+		return nil, nil
+	}
+	b.w.sleep(b.w.stall())
+	verdicts = catalog.Verdicts{}
+	for _, l := range layers {
+		if b.fails() && b.w.chance(2/float64(len(layers))) {
+			err = errStore
+		} else {
+			verdicts[l.ID] = b.intact(l.ID)
+		}
+	}
+	b.w.sleep(b.w.delay())
+	return verdicts, err
+}
+
+func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
+	exists := b.has(id) && !b.denies(layerDenied)
+	if b.w.sleep(b.w.delay()); b.fails() {
+		return false, errStore
+	}
+	return exists, nil
+}
+
+// A deleter is one node's way to the bucket. A forced start may assume that
+// the DELETEs of the old nodes have landed or died.
+type deleter struct {
+	*bucket
+	from    *replica
+	cluster *cluster
+}
+
+// Delete fails key by key. A key that fails may be deleted all the same, at
+// once or much later.
+func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
+	w := b.w
+	if b.from.off {
+		return nil, errStore
+	}
+	for _, d := range doomed {
+		w.logf("DELETE %v", d.Layer())
+		if w.referee != nil {
+			w.referee.deleteSent(b.cluster, d.Layer())
+		}
+		if w.oracle.deleteSent(d.Layer()); w.historian != nil {
+			w.historian.deleteSent(d.Layer())
+		}
+	}
+	w.sleep(w.delay())
+	for _, d := range doomed {
+		remove := func() {
+			if !b.from.off {
+				b.objects.Delete(objectOf(d.Layer()))
+			}
+		}
+		switch {
+		case slices.Contains(b.stuck, d.Layer()):
+			err = errStore
+			w.reach(keyStuck)
+		case !b.fails():
+			remove()
+			gone = append(gone, d)
+		case w.chance(0.5):
+			err = errStore
+			w.reach(deleteReplyLost)
+			w.after(oneOf(w, w.hop, w.late)(), remove)
+		default:
+			err = errStore
+		}
+	}
+	w.sleep(w.delay())
+	for _, d := range gone {
+		w.logf("DELETE %v is confirmed", d.Layer())
+		w.oracle.deleteConfirmed(d.Layer())
+	}
+	return gone, err
+}
+
+// listable returns the objects as they are, or as they were a while ago.
+func (b *bucket) listable() *btree.BTreeG[object] {
+	w := b.w
+	if !w.chance(w.faults.StaleListing) {
+		return b.objects
+	}
+	if b.stale == nil || w.rand.IntN(20*ids.HashPrefixes) == 0 {
+		b.stale = b.objects.Copy()
+	}
+	w.reachIf(b.stale.Len() != b.objects.Len(), listingStale)
+	return b.stale
+}
+
+// List waits and fails less often than the other calls, because a pass makes
+// one for each spread.
+func (b *bucket) List(_ context.Context, after ids.Layer, hashPrefix int) (listed []store.Listed, more bool, err error) {
+	w, limit := b.w, b.w.mix.Sizes.Batch
+	b.listable().Ascend(object{hashPrefix: hashPrefix, Listed: store.Listed{ID: ids.Layer{Shard: after.Shard, Serial: after.Serial + 1}}}, func(o object) bool {
+		if o.ID.Shard != after.Shard || o.hashPrefix != hashPrefix {
+			return false
+		}
+		if more = len(listed) == limit; !more {
+			listed = append(listed, o.Listed)
+		}
+		return !more
+	})
+	if len(listed) > 0 && w.chance(w.faults.ShortListing) {
+		w.reach(listingCutShort)
+		listed, more = listed[:w.rand.IntN(len(listed))], false
+	}
+	if w.rand.IntN(ids.HashPrefixes) == 0 {
+		if w.sleep(w.delay()); b.fails() {
+			return nil, false, errStore
+		}
+	}
+	return listed, more, nil
+}

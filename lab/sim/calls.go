@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// operatorsPause is the only reason for a pause that is not an alarm.
+const operatorsPause = "paused by an operator"
+
+// A clientCall is a client's call. Its serve runs on the node, and shows the
+// oracle the reply; asked is when this copy of the request arrived.
+type clientCall struct {
+	to    ids.Shard
+	what  func() string
+	serve func(n *node, asked moment) error
+}
+
+// once sends a client call, and returns the reason in the reply.
+func (w *world) once(e clientCall) api.Reason {
+	_, err := message[bool]{to: e.to, site: w.current.site, what: e.what, client: true, serve: func(n *node) (bool, error) {
+		return true, e.serve(n, moment(w.step))
+	}}.send(w)
+	return api.ReasonOf(err)
+}
+
+// try repeats a client call a few times at most, and reports whether it succeeded.
+func (w *world) try(e clientCall) bool {
+	for tries := 1; ; tries++ {
+		if reason := w.once(e); !reason.Retryable() || tries == 4 || w.chance(w.faults.GiveUp) {
+			return reason == ""
+		}
+		w.sleep(w.upTo(maxSlow / 2))
+	}
+}
+
+// expect fails on a refusal of a call that nothing should refuse.
+func (w *world) expect(call string, err error) bool {
+	if err != nil && !reasonOf(err).Retryable() {
+		w.failf("wrongful refusal: %s got %v", call, err)
+	}
+	return err == nil
+}
+
+func (w *world) registerNew() { w.try(w.register(&holder{host: fmt.Sprint("host", w.rand.Uint32())})) }
+
+func (w *world) register(h *holder) clientCall {
+	return clientCall{0, saying("RegisterHost %s", h.host), func(n *node, _ moment) error {
+		reply, err := n.RegisterHost(context.Background(), &api.RegisterHostRequest{Host: h.host, BootId: "boot"})
+		switch {
+		case !w.expect("RegisterHost", err):
+		case h.name == "":
+			h.name, w.oracle.holders = reply.Holder, append(w.oracle.holders, h)
+		case h.name != reply.Holder:
+			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
+		}
+		return err
+	}}
+}
+
+func (w *world) fence(h *holder) clientCall {
+	w.oracle.fenceAsked(h)
+	return clientCall{0, saying("FenceHost %s", h.name), func(n *node, _ moment) error {
+		_, err := n.FenceHost(context.Background(), &api.FenceHostRequest{Holder: h.name})
+		if w.expect("FenceHost", err) {
+			w.note(&h.fenced)
+		}
+		return err
+	}}
+}
+
+// end releases a hold, or deletes a snapshot.
+func (w *world) end(r *ref) clientCall {
+	w.oracle.endAsked(r)
+	if w.referee != nil {
+		w.referee.endAsked[r.name] = true
+	}
+	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
+		if r.holder != nil {
+			_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: r.name})
+		} else {
+			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
+		}
+		if reasonOf(err) == api.SnapshotNamed && r.nameAsked {
+			w.reach(refusedNamed)
+		} else if w.expect("the end of a reference", err) {
+			w.note(&r.ended)
+		}
+		return err
+	}}
+}
+
+// forgedRelease names a link's hold, which a public call must leave alone.
+// The link's parent shows whether it did.
+func (w *world) forgedRelease(hold string) clientCall {
+	return clientCall{shardOf(hold), saying("a forged Release of %s", hold), func(n *node, _ moment) error {
+		_, err := n.Release(context.Background(), &api.ReleaseRequest{Hold: hold})
+		return err
+	}}
+}
+
+func (w *world) seal(l *layer) clientCall {
+	return clientCall{l.id.Shard, saying("Seal %s", l.name), func(n *node, asked moment) error {
+		uploaded := w.oracle.uploaded(l)
+		_, err := n.Seal(context.Background(), &api.SealRequest{Layer: l.name})
+		switch reason := reasonOf(err); {
+		case err == nil:
+			w.oracle.inState(l, api.LayerState_LAYER_STATE_SEALED, asked)
+		case reason == api.LayerCondemned || reason == api.NotFound:
+			w.oracle.condemned(l, "Seal got "+string(reason))
+		case reason != api.LayerNotSealed || uploaded:
+			w.expect("Seal", err)
+		}
+		return err
+	}}
+}
+
+func (w *world) getLayer(l *layer) clientCall {
+	return clientCall{l.id.Shard, saying("GetLayer %s", l.name), func(n *node, asked moment) error {
+		reply, err := n.GetLayer(context.Background(), &api.GetLayerRequest{Layer: l.name})
+		if reasonOf(err) == api.NotFound {
+			w.oracle.condemned(l, "GetLayer got not_found")
+		} else if w.expect("GetLayer", err) {
+			w.oracle.inState(l, reply.Layer.State, asked)
+		}
+		return err
+	}}
+}
+
+func (w *world) getSnapshot(r *ref) clientCall {
+	return clientCall{shardOf(r.name), saying("GetSnapshot %s", r.name), func(n *node, asked moment) error {
+		reply, err := n.GetSnapshot(context.Background(), &api.GetSnapshotRequest{Snapshot: r.name})
+		if reason := reasonOf(err); reason == api.NotFound || reason == api.SnapshotDeleted {
+			w.oracle.stands(r, false, asked)
+		} else if w.expect("GetSnapshot", err) {
+			w.oracle.stands(r, true, asked)
+			w.oracle.chain(r.layer, reply.Chain, asked)
+		}
+		return err
+	}}
+}
+
+func (w *world) pauseCollector(shard ids.Shard) clientCall {
+	return clientCall{shard, saying("PauseCollector"), func(n *node, asked moment) error {
+		_, err := n.PauseCollector(context.Background(), &api.PauseCollectorRequest{Reason: operatorsPause})
+		if b := &w.oracle.brakes[shard]; err == nil && b.resuming == 0 && b.resumed < asked {
+			w.note(&b.since)
+		}
+		return err
+	}}
+}
+
+func (w *world) resumeCollector(shard ids.Shard) clientCall {
+	return clientCall{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
+		b := &w.oracle.brakes[shard]
+		b.resuming, b.since = b.resuming+1, 0
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
+		if err == nil {
+			b.resuming, b.resumed = b.resuming-1, moment(w.step)
+		}
+		return err
+	}}
+}
+
+// check is fsck, which must find nothing however busy the shard is.
+func (w *world) check(shard ids.Shard) clientCall {
+	return clientCall{shard, saying("Check"), func(n *node, _ moment) error {
+		report, err := n.collector.Check(context.Background())
+		if report.GetProblemCount() > 0 && !w.bucket.lied {
+			w.failf("alarm raised: Check found %q", report.Problems)
+		}
+		return err
+	}}
+}

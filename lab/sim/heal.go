@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	// maxRounds is how long a healthy system gets for anything. In a round,
+	// each task runs about once, and more often while it has work.
+	maxRounds = 100
+
+	// lastingTables are the first letters of the rows that are kept for ever:
+	// the state, the holders and their boots, the fences, the forced starts, the
+	// epochs that have written a record, and the ranges of IDs that were issued.
+	// Usage stays too, for holders and abandoned uploads, and a recount must explain all of it.
+	lastingTables = "moifEOIuv"
+)
+
+// eventually waits until there is nothing to complain of. Its rounds grow, so
+// that an hour passes in a few of them.
+func (w *world) eventually(complaint func() string) {
+	for round := 0; ; round++ {
+		problem := complaint()
+		if problem == "" {
+			return
+		}
+		if round == maxRounds {
+			w.breach("%s, after %d rounds with no faults", problem, round)
+		}
+		w.sleep(w.pace)
+		w.pace = min(2*w.pace, max(w.mix.Window, 5*time.Minute))
+	}
+}
+
+// insist sends client calls side by side, until each has a final answer.
+func (w *world) insist(clientCalls ...clientCall) {
+	w.eventually(func() string {
+		var left []clientCall
+		if len(clientCalls) > 0 {
+			waiting := len(clientCalls)
+			await(&w.scheduler, func(done func(bool)) {
+				for _, e := range clientCalls {
+					w.spawn("client", 0, func() {
+						if w.once(e).Retryable() {
+							left = append(left, e)
+						}
+						if waiting--; waiting == 0 {
+							done(true)
+						}
+					})
+				}
+			})
+		}
+		if clientCalls = left; len(left) > 0 {
+			return "no progress: " + left[0].what() + " gets no answer"
+		}
+		return ""
+	})
+}
+
+func (w *world) onEachShard(f func(ids.Shard) clientCall) {
+	var clientCalls []clientCall
+	for _, c := range w.shards {
+		clientCalls = append(clientCalls, f(c.id))
+	}
+	w.insist(clientCalls...)
+}
+
+// calm ends the faults, and waits for all that they have delayed.
+func (w *world) calm() {
+	w.logf("the faults end")
+	w.faults, w.pace = faults{}, max(w.pace, maxSlow)
+	w.eventually(func() string {
+		if w.busy > 0 || w.now < w.lastDue {
+			return "no progress: a call has not returned"
+		}
+		return ""
+	})
+	w.freshLoads = false
+	w.setClocks()
+}
+
+func (w *world) setClocks() {
+	for _, c := range w.histories {
+		c.skew = 0
+	}
+}
+
+// heal ends the faults, but for the keys that are stuck. Once every doubt has
+// been cleared up, exactly the reachable layers must be left (P4).
+func (w *world) heal() {
+	w.calm()
+	w.onEachShard(w.resumeCollector)
+	w.clearDoubts()
+}
+
+func (w *world) clearDoubts() {
+	w.removeNames()
+
+	var doubts []clientCall
+	for _, r := range w.oracle.requests {
+		if r.outcome == "" || w.chance(0.3) {
+			doubts = append(doubts, r.clientCall(w))
+		}
+	}
+	for _, r := range w.oracle.refs {
+		if r.endAsked && r.ended == 0 && (r.holder == nil || !r.holder.fenceAsked) {
+			doubts = append(doubts, w.end(r))
+		}
+	}
+	for _, h := range w.oracle.holders {
+		if h.fenceAsked && h.fenced == 0 {
+			doubts = append(doubts, w.fenceUnlessRecorded(h))
+		}
+	}
+	w.insist(doubts...)
+	w.eventually(w.garbage)
+	w.onEachShard(w.check)
+	w.onEachShard(w.listSnapshots)
+}
+
+// fenceUnlessRecorded leaves a fence that was recorded for the shards to finish.
+func (w *world) fenceUnlessRecorded(h *holder) clientCall {
+	fence := w.fence(h)
+	return clientCall{0, fence.what, func(n *node, asked moment) error {
+		reply, err := n.ListHolders(context.Background(), &api.ListHoldersRequest{Host: h.host})
+		if err != nil || reply.Holders[0].Fenced && w.reach(fenceFinishedAlone) {
+			return err
+		}
+		return fence.serve(n, asked)
+	}}
+}
+
+// garbage names an object that should have gone. A key that keeps failing may
+// keep only its own ancestors.
+func (w *world) garbage() string {
+	excused := map[*layer]bool{}
+	for _, id := range w.bucket.stuck {
+		for l := w.oracle.byID[id]; l != nil; l = l.parent {
+			excused[l] = true
+		}
+	}
+	for _, l := range w.oracle.layers {
+		if l.guards == 0 && !excused[l] && (w.bucket.has(l.id) || !l.deleteConfirmed) {
+			return fmt.Sprintf("leak: nothing keeps %s, and it is not deleted", l.name)
+		}
+		if l.guards > 0 && l.sealed != 0 && !w.bucket.intact(l.id) {
+			w.failf("protected bytes missing: %s", l.name)
+		}
+	}
+	return ""
+}
+
+// listSnapshots requires exactly the snapshots that stand.
+func (w *world) listSnapshots(shard ids.Shard) clientCall {
+	return clientCall{shard, saying("ListSnapshots"), func(n *node, _ moment) error {
+		reply, err := n.ListShardSnapshots(context.Background(), &api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{PageSize: 1000}})
+		var got, want []string
+		for _, s := range reply.GetSnapshots() {
+			got = append(got, s.Id)
+		}
+		for _, r := range w.oracle.refs {
+			if r.holder == nil && !r.endAsked && r.layer.id.Shard == shard {
+				want = append(want, r.name)
+			}
+		}
+		if slices.Sort(want); err == nil && !slices.Equal(got, want) {
+			w.failf("wrong listing: shard %d has the snapshots %v, and should have %v", shard, got, want)
+		}
+		return err
+	}}
+}
+
+// finish chooses the last part of a schedule.
+func (w *world) finish() {
+	switch l := lately(w, w.oracle.layers); {
+	case w.chance(0.1) && l != nil && l.guards > 0 && l.sealed != 0:
+		w.rob(l)
+	case w.chance(0.03) && w.mix.Window >= 10*time.Second: // a shorter one drowns in the delays
+		w.catchUp()
+	default:
+		w.empty()
+	}
+}
+
+// rob removes a protected object, which its shard must notice by itself.
+func (w *world) rob(l *layer) {
+	w.logf("an intruder removes %s", l.name)
+	w.oracle.robbed = l
+	w.bucket.objects.Delete(objectOf(l.id))
+	w.eventually(func() string {
+		if !w.oracle.alarmed {
+			return "no alarm: " + l.name + " has lost its object"
+		}
+		return ""
+	})
+}
+
+// empty drops every reference. Once the horizon has passed, nothing may be
+// left, and no token may be executed again.
+func (w *world) empty() {
+	w.logf("everything is dropped")
+	w.bucket.stuck = nil
+	var clientCalls []clientCall
+	for _, r := range w.oracle.refs {
+		if !r.endAsked {
+			clientCalls = append(clientCalls, w.end(r))
+		}
+	}
+	w.insist(clientCalls...)
+	w.eventually(w.garbage)
+	w.eventually(w.leftovers)
+	w.onEachShard(w.countsAreZero)
+	clientCalls = nil
+	for range min(len(w.oracle.requests), 4) {
+		clientCalls = append(clientCalls, oneOf(w, w.oracle.requests...).clientCall(w))
+	}
+	w.insist(clientCalls...)
+}
+
+// leftovers is the one check that looks behind the API, at the rows.
+func (w *world) leftovers() string {
+	for _, c := range w.shards {
+		for _, key := range c.ledger.rows.Keys() {
+			if !strings.Contains(lastingTables, key[:1]) {
+				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
+			}
+		}
+		if problems := inspect.RecountUsage(c.ledger.view(c.id)); len(problems) > 0 {
+			return fmt.Sprintf("wrong counts: on shard %d, %s", c.id, problems[0])
+		}
+	}
+	return ""
+}
+
+func (w *world) countsAreZero(shard ids.Shard) clientCall {
+	return clientCall{shard, saying("GetCollector"), func(n *node, _ moment) error {
+		s, err := n.collector.Status(context.Background())
+		if err == nil && s.Layers|s.Bytes|s.Snapshots|s.Holds|s.Links != 0 {
+			w.failf("wrong counts: empty shard %d reports %v", shard, s)
+		}
+		return err
+	}}
+}

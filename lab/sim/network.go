@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+var errNoReply = api.Errorf(api.Unavailable, "no reply")
+
+// A message is a call to a shard. Its serve runs once for each copy that
+// arrives, whether or not the caller still waits.
+type message[R any] struct {
+	to     ids.Shard
+	site   *site // of the caller
+	what   func() string
+	serve  func(*node) (R, error)
+	client bool // it is from outside, and healing waits for it
+}
+
+type reply[R any] struct {
+	value R
+	err   error
+}
+
+// send loses, repeats and delays the request and the reply.
+func (m message[R]) send(w *world) (R, error) {
+	r := await(&w.scheduler, func(done func(reply[R])) {
+		if w.chance(w.faults.Lose) || w.chance(w.faults.Impatient) {
+			w.after(w.stall(), func() { done(reply[R]{err: errNoReply}) })
+			if w.chance(0.4) {
+				return
+			}
+			if w.chance(0.3) {
+				m.deliver(w, true, done)
+				return
+			}
+		}
+		m.deliver(w, false, done)
+		for w.chance(w.faults.Repeat) {
+			m.deliver(w, w.chance(0.5), done)
+		}
+	})
+	return r.value, r.err
+}
+
+func (m message[R]) deliver(w *world, late bool, done func(reply[R])) {
+	delay := m.delay(w)
+	if late {
+		delay = w.late()
+	}
+	if m.client {
+		w.busy++
+	}
+	w.spawn("", delay, func() {
+		r := reply[R]{err: errNoReply}
+		if n := w.route(m.site, m.to); n != nil {
+			w.current.name = n.name
+			m.log(w, "gets", nil)
+			if r.value, r.err = m.serve(n); r.err != nil {
+				r = reply[R]{err: shard.Explain(r.err)}
+			}
+			m.log(w, "answers", r.err)
+		}
+		if w.chance(w.faults.Lose) {
+			r = reply[R]{err: errNoReply}
+		}
+		if m.client {
+			w.busy--
+		}
+		w.after(m.delay(w), func() { done(r) })
+	})
+}
+
+func (m message[R]) delay(w *world) time.Duration {
+	if !m.client && w.chance(w.faults.LateBetweenShards) {
+		return w.late()
+	}
+	return w.delay()
+}
+
+func (m message[R]) log(w *world, verb string, err error) {
+	switch {
+	case !w.tracing:
+	case err != nil:
+		w.logf("fails %s: %.110v", m.what(), err)
+	default:
+		w.logf("%s %s", verb, m.what())
+	}
+}
+
+// route returns the node that a call reaches, or nil.
+func (w *world) route(from *site, to ids.Shard) *node {
+	c := w.historyFor(from, to)
+	if c == nil {
+		return nil
+	}
+	n := c.leader()
+	if len(c.nodes) > 1 && (!n.serving || w.chance(w.faults.StaleRoute)) {
+		if old := lately(w, c.nodes[:len(c.nodes)-1]); old.serving && !old.stopped {
+			w.reach(deposedAsked)
+			return old
+		}
+	}
+	if !n.serving || n.stopped {
+		return nil
+	}
+	return n
+}
+
+// historyFor returns the history of a shard that a site's call goes to, or nil.
+func (w *world) historyFor(from *site, to ids.Shard) *cluster {
+	if from != nil && (!from.partial || from.shards[to] != nil) {
+		return from.shards[to]
+	}
+	for _, s := range w.sites {
+		if c := s.shards[to]; s.partial && c != nil && !c.off && w.chance(0.2) {
+			return c
+		}
+	}
+	return w.shards[to]
+}
+
+func shardOf(id string) ids.Shard {
+	shard, _ := ids.ShardOf(id)
+	return shard
+}
+
+func saying(format string, args ...any) func() string {
+	return func() string { return fmt.Sprintf(format, args...) }
+}
+
+// peers is the way from one node to other shards. Shards never call the
+// methods that it leaves to the nil interface.
+type peers struct {
+	api.PeerServiceClient
+	n *node
+}
+
+func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
+	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
+}
+
+func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R, error)) (none R, _ error) {
+	if p.n.stopped {
+		return none, errNoReply
+	}
+	return message[R]{to: to, site: p.n.cluster.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
+}
+
+func (p peers) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
+	what := saying("SettleShard, mending: %v, from %x", req.Repair, req.From)
+	if req.RepeatPinsOn != nil {
+		what = saying("Repeat the pins on shard %d, from %x", *req.RepeatPinsOn, req.From)
+	}
+	if req.FinishAt != 0 {
+		what = saying("Finish at %d", req.FinishAt)
+	}
+	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.RecoverShardResponse, error) { return n.recoverer.RecoverShard(ctx, req) })
+}
+
+func (p peers) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
+	what := saying("Remind of fences %v and holders %v", req.Fenced, req.Holders)
+	if len(req.Links) > 0 {
+		what = saying("Remind of links")
+	} else if len(req.Named) > 0 {
+		what = saying("Remind of names")
+	}
+	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.ResyncResponse, error) { return n.recoverer.Resync(ctx, req) })
+}
+
+func (p peers) GetOwnership(ctx context.Context, req *api.GetOwnershipRequest) (*api.Ownership, error) {
+	return post(p, ids.Shard(req.Shard), saying("GetOwnership"), func(n *node) (*api.Ownership, error) { return n.owner.GetOwnership(ctx, req) })
+}
+
+func (p peers) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
+	return post(p, ids.Shard(req.Shard), saying("FindLinks"), func(n *node) (*api.FindLinksResponse, error) { return n.recoverer.FindLinks(ctx, req) })
+}
+
+func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	p.n.w.reachIf(req.Request.Parent == "", rootForwarded)
+	p.n.w.reachIf(req.Request.Parent != "", childForwarded)
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).AddForwarded, req, saying("AddForwarded %s", req.Request.Token))
+}
+
+func (p peers) ExpireForwards(_ context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
+	reply, err := relay(p, ids.Shard(req.Shard), (*shard.Shard).ExpireForwards, req, saying("SettleForwards"))
+	p.n.w.reachIf(len(reply.GetExpired()) > 0, forwardExpired)
+	return reply, err
+}
+
+func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
+	reply, err := relay(p, shardOf(req.Layer), (*shard.Shard).PinForLink, req, saying("PinForLink %s on %s", req.Token, req.Layer))
+	reason := api.ReasonOf(err)
+	if err == nil {
+		p.n.w.linkHolds = append(p.n.w.linkHolds, reply.Hold.Id)
+	}
+	p.n.w.reachIf(reply.GetHold().GetReleased(), linkPinReleased)
+	p.n.w.reachIf(reason == api.LayerCondemned, linkParentGone)
+	p.n.w.reachIf(reason == api.TokenExpired, linkPinExpired)
+	return reply, err
+}
+
+func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
+	p.n.w.reach(linkReleased)
+	return relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
+}
+
+func (p peers) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return relay(p, 0, (*shard.Shard).ListHosts, req, saying("ListHosts"))
+}
+
+func (p peers) CountShards(_ context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
+	return relay(p, 0, (*shard.Shard).CountShards, req, saying("CountShards"))
+}
+
+func (p peers) CompareLoads(_ context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
+	return relay(p, 0, (*shard.Shard).CompareLoads, req, saying("CompareLoads"))
+}
+
+func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
+	reply, err := relay(p, 0, (*shard.Shard).JoinShard, req, saying("JoinShard %d", req.Shard))
+	p.n.w.reachIf(len(reply.GetFenced()) > 0, fencesCopied)
+	return reply, err
+}
+
+func (p peers) RefuseHolder(_ context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RefuseHolder, req, saying("RefuseHolder number %d", req.Holder))
+}
+
+func (p peers) PrepareSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return relay(p, shardOf(req.Snapshot), (*shard.Shard).PrepareSnapshot, req, saying("StampSnapshot %s with %d", req.Snapshot, req.Intent))
+}
+
+func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	return relay(p, 0, (*shard.Shard).ClearSnapshot, req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Intent))
+}

@@ -1,0 +1,340 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/collector"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/recoverer"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// A cluster is one history of a shard, and the nodes that think they lead it.
+type cluster struct {
+	id     ids.Shard
+	name   string
+	site   *site
+	off    bool
+	ledger ledger
+	skew   time.Duration // of the leader's wall clock
+	nodes  []*node       // the last is the one that should lead
+
+	// The referee needs these.
+	copied     bool   // it began with another history's rows
+	barred     bool   // it began under a foreign record, and has taken nothing over
+	safe       bool   // no other history may win its record
+	hopeless   bool   // it may never win the record
+	finalEpoch uint64 // the last that has sent a final record
+}
+
+// A node is one epoch of a shard: what package node puts together, with
+// itself in the place of arbiter.Loop.
+type node struct {
+	*shard.Shard
+	collector *collector.Collector
+	recoverer *recoverer.Shard
+	owner     *ownership.Owner
+
+	w       *world
+	name    string
+	cluster *cluster
+	replica replica
+	order   *arbiter.Order
+
+	// witnessed is when it last accepted a token that was not ahead, or began.
+	witnessed time.Duration
+
+	serving, stopped bool
+	cutDue           bool
+	flying           []*arbiter.Group
+
+	turn    turn
+	pausing []*sleeper
+}
+
+// A sleeper is a task that its notifier can wake.
+type sleeper struct {
+	notifier task.Notifier
+	wake     func(bool)
+}
+
+func (w *world) addShard() {
+	c := w.newCluster(ids.Shard(len(w.shards)))
+	w.shards = append(w.shards, c)
+	w.elect(c, 0)
+}
+
+func (w *world) newCluster(id ids.Shard) *cluster {
+	c := &cluster{id: id, name: fmt.Sprint("shard", id), ledger: newLedger()}
+	w.coldStarts++
+	c.ledger.coldStart = w.coldStarts
+	c.ledger.committed = func(before version, keys []string) {
+		if w.referee != nil {
+			w.referee.committed(c, before, slices.Clone(keys))
+		}
+		if w.historian != nil {
+			w.historian.committed(c, keys)
+		}
+	}
+	w.histories = append(w.histories, c)
+	return c
+}
+
+// period is how often an idle shard writes its record. It is short, to save steps,
+// unless a shard must be sure to write several times while a copy waits.
+func (w *world) period() time.Duration {
+	if w.punctual {
+		return 3 * time.Second
+	}
+	return time.Second
+}
+
+func (c *cluster) leader() *node { return c.nodes[len(c.nodes)-1] }
+
+// elect has a new node lead after a while. It does not tell the old one.
+func (w *world) elect(c *cluster, after time.Duration) {
+	n := &node{w: w, name: fmt.Sprintf("%s.%d", c.name, len(c.nodes)), cluster: c, replica: replica{w: w, ledger: &c.ledger}}
+	c.nodes = append(c.nodes, n)
+	w.spawn(n.name, after, func() {
+		if err := n.start(); err != nil {
+			n.stop(err)
+		}
+	})
+}
+
+func (n *node) start() (err error) {
+	w, id, ctx := n.w, n.cluster.id, context.Background()
+	n.witnessed = w.now
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
+	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
+		return err
+	}
+	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
+	n.owner = ownership.New(ownership.Options{
+		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
+		Period: w.period(), Epoch: n.name, EndEpoch: n.stop,
+	})
+	n.Announce = n.owner.EnsureRecord
+	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
+	n.collector = &collector.Collector{
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.cluster}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
+		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
+	}
+	n.recoverer = &recoverer.Shard{
+		ID: id, Arbiter: n, Store: w.bucket, Owner: n.owner, Peers: peers{n: n},
+		Config: n.collector.Config, Batch: w.mix.Sizes.Batch, Log: n.collector.Log,
+	}
+	if err := n.Start(ctx, w.mix.Shards); err != nil {
+		return err
+	}
+	if w.chance(0.95) {
+		if err := n.assumeOthersAreWell(ctx); err != nil {
+			return err
+		}
+	}
+	w.logf("serves")
+	n.serving = true
+	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
+	if w.referee != nil { // or they would only poll
+		tasks = append(tasks, n.recoverer.Tasks()...)
+	}
+	for _, c := range n.owner.Tasks() { // grants wait for these
+		w.spawn(n.name, 0, func() { n.repeat(c) })
+	}
+	for _, c := range tasks {
+		w.spawn(n.name, w.upTo(w.pace), func() { n.repeat(c) })
+	}
+	return nil
+}
+
+// assumeOthersAreWell tells a new leader that every shard is idle, until it hears
+// otherwise. Loads only steer, so they may be wrong. Most schedules are over
+// before the first loads are exchanged, and would otherwise have no links.
+func (n *node) assumeOthersAreWell(ctx context.Context) error {
+	const neverStale = -1 << 40
+	return n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+		for id := range ids.Shard(maxShards) {
+			policy.HearLoad(&tx.Tx, schema.ShardLoad{Shard: id, Age: neverStale})
+		}
+	})
+}
+
+// stop ends a node, and has another take over if it was the one to lead.
+func (n *node) stop(why error) {
+	if n.stopped {
+		return
+	}
+	n.w.logf("%s stops: %v", n.name, why)
+	if n.stopped = true; n.order != nil {
+		n.order.Abandon(arbiter.ErrEnded)
+	}
+	if n == n.cluster.leader() && !n.cluster.off {
+		n.w.elect(n.cluster, n.w.stall()+n.cluster.backoff(n.w))
+	}
+}
+
+// backoff keeps a shard that cannot start from using up the schedule's steps.
+func (c *cluster) backoff(w *world) time.Duration {
+	const tries = 8
+	if len(c.nodes) < tries || slices.ContainsFunc(c.nodes[len(c.nodes)-tries:], func(n *node) bool { return n.serving }) {
+		return 0
+	}
+	return w.pace / 2
+}
+
+func (n *node) Wall() time.Time { return dawn.Add(n.w.now + n.cluster.skew) }
+
+func (n *node) Monotonic() time.Duration { return n.w.now }
+
+func (n *node) Committed() catalog.Committed { return n.order.Committed() }
+
+// Do may give up before the decision has even run, as the interface allows.
+func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
+	w := n.w
+	if w.chance(w.faults.Impatient / 4) {
+		return arbiter.ErrOverloaded
+	}
+	return await(&w.scheduler, func(done func(error)) {
+		w.after(w.delay(), func() { n.decide(priority, decide, done) })
+		if w.chance(w.faults.Impatient / 2) {
+			w.after(w.hop(), func() { done(context.DeadlineExceeded) })
+		}
+	})
+}
+
+func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
+	var paused string
+	n.w.oracle.deciding(n)
+	n.decideInOrder(priority, func(tx *catalog.Tx) {
+		decide(tx)
+		paused = tx.State.Paused
+		if tx.State.Losses.Alarms > 0 {
+			paused = tx.State.WhyPaused()
+		}
+	}, func(err error) {
+		if err == nil && paused != "" && paused != operatorsPause {
+			n.w.oracle.alarm(n.cluster.id, paused)
+		}
+		done(err)
+	})
+	if !n.cutDue {
+		n.cutDue = true
+		n.w.after(n.w.hop(), func() {
+			n.cutDue = false
+			n.cut()
+		})
+	}
+}
+
+// decideInOrder undoes and repeats a grant for each row that is not cached, as a Loop does.
+func (n *node) decideInOrder(priority arbiter.Priority, decide func(*catalog.Tx), answer func(error)) {
+	if priority != arbiter.Grant {
+		n.order.Decide(decide, answer)
+		return
+	}
+	var fetched arbiter.Fetched
+	for again := true; again; {
+		again = false
+		n.order.DecideUnlessCold(fetched, decide, func(err error) {
+			cold, isCold := errors.AsType[*arbiter.ColdRow](err)
+			if !isCold {
+				answer(err)
+				return
+			}
+			fetched = cold.Fetch(fetched)
+			again = true
+		})
+	}
+}
+
+func (n *node) cut() {
+	if decisions, _ := n.order.Open(); decisions == 0 || len(n.flying) == n.w.mix.InFlight {
+		return
+	}
+	if n.flying = append(n.flying, n.order.Cut()); len(n.flying) > 1 {
+		n.w.reach(groupsInFlight)
+		return
+	}
+	n.w.spawn(n.name, 0, n.complete)
+}
+
+// complete answers the groups in flight. A deposed node lives on after a failed
+// commit, like one that froze before it could notice.
+func (n *node) complete() {
+	for len(n.flying) > 0 {
+		n.order.Complete(n.flying[0], n.flying[0].Wait())
+		n.flying = n.flying[1:]
+	}
+	if err := n.order.Err(); err != nil && n == n.cluster.leader() {
+		n.stop(err)
+	}
+	n.cut()
+}
+
+// repeat is task.Run for one task. It stretches the longer rests, or nearly
+// every step of a schedule would be a poll that finds nothing.
+func (n *node) repeat(c task.Task) {
+	w := n.w
+	w.current.turn = &n.turn
+	for w.sleep(0); !n.stopped; {
+		interval, err := c.Step(context.Background())
+		if !n.prompt(c, err) && (interval >= 50*time.Millisecond || err != nil) {
+			interval += w.pace/2 + w.upTo(w.pace)
+			if err == nil && n.mostlyIdle(c) {
+				interval *= 4
+			}
+		}
+		await(&w.scheduler, func(wake func(bool)) {
+			w.after(interval+w.upTo(time.Millisecond), func() { wake(false) })
+			if c.Notifier != nil && err == nil && interval > 0 {
+				s := &sleeper{c.Notifier, wake}
+				n.pausing = append(n.pausing, s)
+				w.after(interval, func() { s.notifier = nil })
+			}
+			n.pausing = slices.DeleteFunc(n.pausing, (*sleeper).over)
+		})
+	}
+}
+
+// mostlyIdle reports whether a task only polls, or has a notifier for when it is needed.
+func (n *node) mostlyIdle(c task.Task) bool {
+	switch c.Name {
+	case "claim IDs":
+		return true
+	case "write the ownership record", "look again for missing layers":
+		return n.w.referee == nil
+	}
+	return false
+}
+
+// prompt reports whether a task's next rest keeps its real length.
+func (n *node) prompt(c task.Task, err error) bool {
+	if n.w.punctual && c.Name == "write the ownership record" {
+		return true
+	}
+	return err == nil && n.w.freshLoads && c.Name == "compare loads"
+}
+
+// over wakes the sleeper if its notifier has rung, and reports whether it is awake.
+func (s *sleeper) over() bool {
+	select {
+	case <-s.notifier:
+		s.wake(true)
+		return true
+	default:
+		return s.notifier == nil
+	}
+}

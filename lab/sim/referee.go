@@ -1,0 +1,388 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The referee judges the three rules that hold however many histories a shard has
+// (I13, I14, I15). It reads every commit of every history, and knows which came
+// from which. So it never has to believe what a shard says of its own history.
+type referee struct {
+	w        *world
+	issued   map[string]bool // the ID of every layer, snapshot and hold
+	hosts    map[uint32]string
+	parents  map[ids.Layer]ids.Layer
+	endAsked map[string]bool
+	linkPins map[ids.Token][]*commit // that granted the hold of a link
+
+	prepared map[string][]preparation // by epoch
+	landed   [maxBuckets][maxShards][]landing
+	replaced [maxShards]bool // a takeover has replaced a record
+}
+
+// A commit is a node in the tree of all of a shard's histories.
+type commit struct {
+	version
+	parent *commit
+	depth  int
+	made   []ids.Layer
+}
+
+// A preparation is a commit that took the numbers of an epoch's records up to one.
+type preparation struct {
+	through uint64
+	*commit
+}
+
+// A landing is a record that has reached a bucket.
+type landing struct {
+	*commit
+	first bool // there was none before it
+}
+
+func newReferee(w *world) *referee {
+	return &referee{
+		w: w, issued: map[string]bool{}, hosts: map[uint32]string{}, parents: map[ids.Layer]ids.Layer{},
+		endAsked: map[string]bool{}, linkPins: map[ids.Token][]*commit{}, prepared: map[string][]preparation{},
+	}
+}
+
+// contains reports whether a history that ends in c has another commit.
+func (c *commit) contains(other *commit) bool {
+	for c != nil && c.depth > other.depth {
+		c = c.parent
+	}
+	return c == other
+}
+
+func (c *commit) issuedLayer(id ids.Layer) bool {
+	for ; c != nil; c = c.parent {
+		if slices.Contains(c.made, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// named returns the commit that prepared a record.
+func (r *referee) named(value string) *commit {
+	record, _ := recovery.ParseRecord(value)
+	for _, p := range r.prepared[record.Epoch] {
+		if record.Number <= p.through {
+			return p.commit
+		}
+	}
+	r.w.breach("record before its commit: nothing has committed %s", value)
+	return &commit{}
+}
+
+// lacksRecord reports whether some bucket has a record that is not of this history.
+func (r *referee) lacksRecord(c *cluster) bool {
+	return slices.ContainsFunc(r.w.bucket.recordsOf(c.id), func(value string) bool {
+		return value != "" && !c.ledger.commit.contains(r.named(value))
+	})
+}
+
+func (r *referee) containsRecord(c *cluster) bool {
+	return !slices.Contains(r.w.bucket.recordsOf(c.id), "") && !r.lacksRecord(c)
+}
+
+// committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
+func (r *referee) committed(c *cluster, before version, keys []string) {
+	if len(keys) == 0 {
+		return
+	}
+	this := &commit{parent: before.commit}
+	if before.commit != nil {
+		this.depth = before.commit.depth + 1
+	}
+	c.ledger.commit = this
+	this.version = c.ledger.version
+	was := before.view(c.id)
+	is := this.view(c.id)
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	for _, key := range keys {
+		if _, old := before.rows.Get(key); key[0] == 'l' && !old {
+			r.layerWritten(c, was, is, lastSerial(key))
+		}
+	}
+	for _, key := range keys {
+		switch key[0] {
+		case 'O':
+			value, _ := this.rows.Get(key)
+			number, _ := binary.Uvarint(value)
+			epoch := key[1 : len(key)-1]
+			r.prepared[epoch] = append(r.prepared[epoch], preparation{number, this})
+		case 's':
+			r.snapshotWritten(c, was, is, ids.Snapshot{Shard: c.id, Serial: lastSerial(key)})
+		case 'H':
+			r.holdWritten(c, was, is, ids.Hold{Shard: c.id, Holder: binary.BigEndian.Uint32([]byte(key[1:])), Serial: lastSerial(key)})
+		case 'i':
+			r.registered(is)
+		case 'm':
+			r.stateWritten(c, was.State(), is.State())
+		}
+	}
+}
+
+func lastSerial(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) }
+
+// issue takes a new ID, which no history may have had before (I14), and which is a grant (I15).
+func (r *referee) issue(c *cluster, was *schema.View, id string) {
+	w := r.w
+	switch {
+	case r.issued[id]:
+		w.breach("reused ID: %s is issued by %s, and was issued before", id, c.name)
+	case c.barred:
+		w.breach("granted without the record: %s has started cold under a foreign record, and issues %s", c.name, id)
+	case was.State().Ownership.Foreign:
+		w.breach("granted without the record: %s has read a foreign record, and issues %s", c.name, id)
+	case c.finalEpoch == c.ledger.guard.Epoch:
+		w.breach("granted after the final record: %s issues %s", c.name, id)
+	}
+	r.issued[id] = true
+	w.reachIf(len(w.histories) > len(w.shards) && r.lacksRecord(c), grantedByLoser)
+}
+
+func (r *referee) layerWritten(c *cluster, was, is *schema.View, serial uint64) {
+	l, err := is.Layer(ids.Layer{Shard: c.id, Serial: serial})
+	if err != nil || l.Spec.Kind == "" { // it is a link or an orphan
+		return
+	}
+	r.issue(c, was, l.ID.String())
+	r.parents[l.ID] = l.Parent
+	c.ledger.commit.made = append(c.ledger.commit.made, l.ID)
+}
+
+func (r *referee) snapshotWritten(c *cluster, was, is *schema.View, id ids.Snapshot) {
+	old, absent := was.Snapshot(id)
+	_, gone := is.Snapshot(id)
+	switch {
+	case absent != nil && gone == nil:
+		r.issue(c, was, id.String())
+	case absent == nil && gone != nil:
+		r.ended(id.String(), old.Head)
+	}
+}
+
+func holdIn(v *schema.View, id ids.Hold) (schema.Hold, bool) {
+	holds := v.Holds(id.Holder, id.Serial-1, 1)
+	if len(holds) == 0 || holds[0].ID != id {
+		return schema.Hold{}, false
+	}
+	return holds[0], true
+}
+
+func (r *referee) holdWritten(c *cluster, was, is *schema.View, id ids.Hold) {
+	old, stood := holdIn(was, id)
+	hold, stands := holdIn(is, id)
+	switch {
+	case stood == stands:
+	case stands:
+		r.issue(c, was, id.String())
+		if id.Holder == 0 {
+			r.linkPins[hold.Token] = append(r.linkPins[hold.Token], c.ledger.commit)
+		}
+	case id.Holder == 0:
+		r.linkReleased(is, old)
+	case !slices.Contains(is.Fenced(0, maxSteps), id.Holder):
+		r.ended(id.String(), old.Layer)
+	}
+}
+
+func (r *referee) chain(head ids.Layer) (chain []ids.Layer) {
+	for id := head; id.Serial != 0; id = r.parents[id] {
+		chain = append(chain, id)
+	}
+	return chain
+}
+
+// ended lets a reference go only on somebody's word (I13).
+func (r *referee) ended(name string, head ids.Layer) {
+	if r.endAsked[name] {
+		return
+	}
+	r.w.reach(lossAccepted)
+	if !r.w.operator.gaveUp(r.chain(head)) {
+		r.w.breach("dropped without acceptance: %s is gone, and no operator has given up a layer of its chain", name)
+	}
+}
+
+// linkReleased objects if a history that contains its shard's record still has the
+// link (I15). After a takeover, the old history may finish what its record allowed.
+func (r *referee) linkReleased(is *schema.View, hold schema.Hold) {
+	from := hold.Token.Shard()
+	sameLink := func(h recovery.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
+	if r.replaced[from] || stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
+		return
+	}
+	for _, c := range r.w.histories {
+		if c.id != from || !r.containsRecord(c) {
+			continue
+		}
+		if pin, linked := recovery.PinOfLink(c.ledger.view(from), hold.Layer); linked && pin.Token == hold.Token {
+			r.w.breach("link released without proof: %s contains the record, and has a link to %v", c.name, hold.Layer)
+		}
+	}
+	// Any set of old disks that has the record's commit could still win it.
+	for _, value := range r.w.bucket.recordsOf(from) {
+		if value == "" {
+			continue
+		}
+		if pin, linked := recovery.PinOfLink(r.named(value).view(from), hold.Layer); linked && pin.Token == hold.Token {
+			r.w.breach("link released without proof: the record %s names a commit that has a link to %v", value, hold.Layer)
+		}
+	}
+}
+
+// registered requires that no two hosts ever get one number (I14).
+func (r *referee) registered(v *schema.View) {
+	holders, _ := registry.Holders(v, []byte(v.State().Secret), "", ids.Holder{}, maxSteps)
+	for _, h := range holders {
+		if h.Host == "" {
+			continue // it was forgotten
+		}
+		if other := r.hosts[h.ID.Number]; other != "" && other != h.Host {
+			r.w.breach("reused ID: holder number %d was given to %s, and then to %s", h.ID.Number, other, h.Host)
+		}
+		r.hosts[h.ID.Number] = h.Host
+	}
+}
+
+// stateWritten requires that a recovery looks for its layers only after it has written
+// its record (I15), and ends only when none is missing (I13).
+func (r *referee) stateWritten(c *cluster, before, now schema.State) {
+	w := r.w
+	w.reachIf(now.Ownership.Foreign, foreignNoticed)
+	w.reachIf(now.Losses.Missing > 0, layerMarked)
+	w.reachIf(now.Losses.Unaccounted > 0, objectUnaccounted)
+	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
+	if now.Ownership.Foreign && c.safe {
+		w.breach("owner lost its record: %s had no rival that could win", c.name)
+	}
+	if before.Recovery.NotResumed() && !now.Recovery.NotResumed() && now.Losses.Missing > 0 {
+		w.breach("resumed without acceptance: %s has missing layers", c.name)
+	}
+	if before.Recovery.Scanned() || !now.Recovery.Scanned() {
+		return
+	}
+	wroteSinceGoingBack := func(l landing) bool {
+		return c.ledger.commit.contains(l.commit) && !l.view(c.id).State().Recovery.Scanned()
+	}
+	if !slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], wroteSinceGoingBack) {
+		w.breach("walked before the write: %s has looked for its layers while another history could delete them", c.name)
+	}
+}
+
+// recordSent judges a write as it leaves, because it may land at any time after. It
+// may replace only a record of its own history, or one that an operator has seen (I15).
+func (r *referee) recordSent(n *node, bucket int, old, value string) {
+	w := r.w
+	c := n.cluster
+	this := r.named(value)
+	if record, _ := recovery.ParseRecord(value); record.Final {
+		c.finalEpoch = n.replica.epoch
+	}
+	hadOne := func(l landing) bool { return !l.first && this.contains(l.commit) }
+	switch {
+	case w.operator.takenOver[takeover{c, bucket, old}]:
+	case old != "" && !this.contains(r.named(old)):
+		w.breach("foreign record replaced: %s writes %s over %s", c.name, value, old)
+	case old == "" && slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], hadOne):
+		w.breach("record made again: %s believes that it has none, and writes %s", c.name, value)
+	}
+}
+
+func (r *referee) recordLanded(c *cluster, bucket int, old, value string) {
+	w := r.w
+	this := r.named(value)
+	landed := &r.landed[bucket][c.id]
+	if len(*landed) > 0 && !this.contains((*landed)[len(*landed)-1].commit) {
+		r.replaced[c.id] = true
+		w.reach(recordTakenOver)
+		w.reachIf(w.hasRival(c), takenFromTheLiving)
+	} else {
+		w.reachIf(c.copied && !r.replaced[c.id], copyWon)
+	}
+	*landed = append(*landed, landing{this, old == ""})
+	if c.hopeless {
+		w.breach("copy won the record: %s has written %s, although its original runs", c.name, value)
+	}
+}
+
+// deleteSent requires proof. The history issued the layer, or an operator gave the
+// object up (I13). And in every bucket, a record has named a commit of this history
+// in which it is condemned. Whoever contains the record must have let go of it (I15).
+func (r *referee) deleteSent(c *cluster, id ids.Layer) {
+	w := r.w
+	history := c.ledger.commit
+	if !history.issuedLayer(id) {
+		w.reach(unaccountedDeleted)
+		if !w.operator.unaccounted[id] {
+			w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
+		}
+	}
+	for bucket := range w.bucket.count {
+		if !r.covers(r.landed[bucket][c.id], history, id) {
+			w.breach("deleted without proof: %s sent a DELETE for %v, and no record in bucket %d covers that", c.name, id, bucket)
+		}
+	}
+	for _, owner := range w.histories {
+		if !r.containsRecord(owner) {
+			continue
+		}
+		for _, head := range heads(owner) {
+			if r.protects(owner, r.chain(head), c, id) {
+				w.breach("protected layer condemned: %s contains the record and has a reference to %v, but %s sent a DELETE for %v", owner.name, head, c.name, id)
+			}
+		}
+	}
+}
+
+// heads returns the layers that a history's snapshots and holds name.
+func heads(c *cluster) (layers []ids.Layer) {
+	c.ledger.rows.Ascend("h", func(key string, _ []byte) bool {
+		const byHead = 0
+		if key[0] == 'h' || key[0] == 'r' && key[9] == byHead {
+			layers = append(layers, ids.Layer{Shard: c.id, Serial: lastSerial(key[:9])})
+		}
+		return key[0] <= 'r'
+	})
+	return layers
+}
+
+// protects reports whether an owner's chain must keep a layer from a deleter. The
+// exceptions are those of docs/guarantees.md: what a takeover has cut off, and a link
+// that another history of the parent's shard has granted. A chain that crosses
+// several shards is judged at each of its links' holds.
+func (r *referee) protects(owner *cluster, chain []ids.Layer, deleter *cluster, id ids.Layer) bool {
+	at := slices.Index(chain, id)
+	if at < 0 || r.w.operator.gaveUp(chain) {
+		return false
+	}
+	first := slices.IndexFunc(chain[:at+1], func(l ids.Layer) bool { return l.Shard != owner.id })
+	if first < 0 {
+		return !r.replaced[id.Shard] || r.containsRecord(deleter)
+	}
+	if r.replaced[owner.id] || slices.ContainsFunc(chain[first:at+1], func(l ids.Layer) bool { return l.Shard != id.Shard }) {
+		return false
+	}
+	pin, _ := recovery.PinOfLink(owner.ledger.view(owner.id), chain[first])
+	return slices.ContainsFunc(r.linkPins[pin.Token], deleter.ledger.commit.contains)
+}
+
+func (r *referee) covers(landed []landing, history *commit, id ids.Layer) bool {
+	for _, l := range slices.Backward(landed) {
+		if stateIn(l.view(id.Shard), id) == schema.Condemned && history.contains(l.commit) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A path is something rare that the schedules are meant to reach.
+type path int
+
+const (
+	commitStale path = iota
+	commitLandedLate
+	groupsInFlight
+	readFailed
+	deposedAsked
+	rootForwarded
+	childForwarded
+	forwardExpired
+	linkReleased
+	linkPinReleased
+	linkPinExpired
+	linkParentGone
+	pinnedUnderLink
+	fencesCopied
+	fenceFinishedAlone
+	putAfterDelete
+	deleteReplyLost
+	keyStuck
+	listingCutShort
+	lossNoticed
+	horizonCaughtUp
+	replayedAfterEnd
+	replayedBelowHorizon
+	expiredAfterGrant
+	refusedCondemned
+	refusedForgotten
+	refusedUnsealed
+	refusedFenced
+	refusedTooDeep
+	refusedMismatch
+	refusedNamed
+	namingLost
+
+	linkHoldLost
+	linkForgotten
+	sealLost
+	chainLost
+	fenceLost
+	holderLost
+	listingLost
+	nameDangled
+	forcedWhileRecovering
+	otherBranch
+	returnedWhole
+	returnedBroken
+	grantedOnLoss
+	recoveringByOther
+	grantedAfterRecovery
+	executedAgain
+	trapSprung
+	recordTakenOver
+	layerMarked
+	objectUnaccounted
+	lossAccepted
+
+	startedCold
+	stoppedCleanly
+	layerDenied
+	recordDenied
+	alarmEnded
+	listingStale
+	recordLandedLate
+	recordsDiffer
+
+	twinFounded
+	copyOfOneShard
+	originalDown
+	majorityBlank
+	allDisksBlank
+	recordDeleted
+	foreignNoticed
+	copyWon
+	grantedByLoser
+	takenFromTheLiving
+	unaccountedDeleted
+	pathCount
+)
+
+var pathNames = [pathCount]string{
+	commitStale:          "a commit failed its guard",
+	commitLandedLate:     "a commit landed after it had timed out",
+	groupsInFlight:       "several groups were in flight",
+	readFailed:           "a read failed",
+	deposedAsked:         "a deposed arbiter got a call",
+	rootForwarded:        "a root was forwarded",
+	childForwarded:       "a popular parent's child was forwarded",
+	forwardExpired:       "a forward was settled",
+	linkReleased:         "a link was released",
+	linkPinReleased:      "a link's pin was repeated after its release",
+	linkPinExpired:       "a link's token expired",
+	linkParentGone:       "a link's parent was condemned first",
+	pinnedUnderLink:      "a pinned chain crossed shards",
+	fencesCopied:         "a joining shard copied fences",
+	fenceFinishedAlone:   "a fence was finished without its caller",
+	putAfterDelete:       "a PUT landed after the DELETE",
+	deleteReplyLost:      "a DELETE's reply was lost",
+	keyStuck:             "one key kept failing",
+	listingCutShort:      "a listing was cut short",
+	lossNoticed:          "a lost object raised the alarm",
+	horizonCaughtUp:      "a horizon made up for downtime",
+	replayedAfterEnd:     "a retry was told released or deleted",
+	replayedBelowHorizon: "a retry older than the window found its grant",
+	expiredAfterGrant:    "a granted token expired",
+	refusedCondemned:     "layer_condemned",
+	refusedForgotten:     "not_found, for something forgotten",
+	refusedUnsealed:      "layer_not_sealed",
+	refusedFenced:        "holder_fenced",
+	refusedTooDeep:       "chain_too_deep",
+	refusedMismatch:      "token_mismatch",
+	refusedNamed:         "snapshot_named",
+	namingLost:           "a naming lost to a deletion",
+
+	linkHoldLost:          "a forced start lost a link's hold",
+	linkForgotten:         "a forced start lost or revived a link",
+	sealLost:              "a forced start lost a seal above another shard's reference",
+	chainLost:             "a forced start lost a layer above another shard's reference",
+	fenceLost:             "a forced start lost a fence that another shard has",
+	holderLost:            "a forced start lost a holder",
+	listingLost:           "a forced start lost a shard's joining",
+	nameDangled:           "a forced start left a name dangling",
+	forcedWhileRecovering: "a start was forced before all were settled",
+	otherBranch:           "a start was forced to another branch",
+	returnedWhole:         "a reference returned whole",
+	returnedBroken:        "a reference returned broken",
+	grantedOnLoss:         "a shard granted on a chain through lost rows",
+	recoveringByOther:     "a shard was unsettled by another's loss",
+	grantedAfterRecovery:  "a forced shard granted under a link",
+	executedAgain:         "a request was executed again",
+	trapSprung:            "a start was forced under a call between shards",
+	recordTakenOver:       "a shard took over a foreign record",
+	layerMarked:           "a recovery marked a layer as missing",
+	objectUnaccounted:     "an object was unaccounted for",
+	lossAccepted:          "a reference was dropped on an operator's word",
+
+	startedCold:      "a shard started cold",
+	stoppedCleanly:   "a shard wrote a final record",
+	layerDenied:      "the store denied a layer that it had",
+	recordDenied:     "the store denied a record that it had",
+	alarmEnded:       "an alarm ended",
+	listingStale:     "a listing was stale",
+	recordLandedLate: "a record landed after its write had failed",
+	recordsDiffer:    "a record reached only one of two buckets",
+
+	twinFounded:        "two clusters were founded together",
+	copyOfOneShard:     "a copy of one shard ran among the original's others",
+	originalDown:       "a copy waited while one of the original's shards was down",
+	majorityBlank:      "a majority of disks was blank",
+	allDisksBlank:      "all disks were blank",
+	recordDeleted:      "somebody deleted a record",
+	foreignNoticed:     "a shard read a foreign record",
+	copyWon:            "a copy won a record with no operator",
+	grantedByLoser:     "a history granted after it had lost the record",
+	takenFromTheLiving: "a record was taken over while another history ran",
+	unaccountedDeleted: "an object was deleted on an operator's word",
+}
+
+// Paths counts the schedules that reached each rare path.
+type Paths [pathCount]int
+
+// Add adds other's counts.
+func (p *Paths) Add(other Paths) {
+	for i, n := range other {
+		p[i] += n
+	}
+}
+
+// Missed names the family's paths that were never reached.
+func (f Family) Missed(p Paths) (names []string) {
+	for i := f.from; i < f.to; i++ {
+		if p[i] == 0 {
+			names = append(names, pathNames[i])
+		}
+	}
+	return names
+}
+
+// Table has a line for each of the family's paths.
+func (f Family) Table(p Paths) string {
+	var b strings.Builder
+	for i := f.from; i < f.to; i++ {
+		fmt.Fprintf(&b, "%9d  %s\n", p[i], pathNames[i])
+	}
+	return b.String()
+}
+
+// reach returns true, so that it can end a condition.
+func (w *world) reach(p path) bool {
+	w.reached[p] = 1
+	return true
+}
+
+func (w *world) reachIf(reached bool, p path) {
+	if reached {
+		w.reach(p)
+	}
+}
+
+var longName = regexp.MustCompile(`\b[lsph]\d+-[0-9a-v]{16,24}\b|\b[0-9a-f]{8}-[0-9a-f-]{27}\b`)
+
+// nicknames number IDs and tokens in order of appearance: layer7@1 is on shard 1.
+type nicknames map[string]string
+
+func (n nicknames) shorten(line string) string {
+	return longName.ReplaceAllStringFunc(line, func(id string) string {
+		if n[id] == "" {
+			kind, found := map[byte]string{'l': "layer", 's': "snapshot", 'p': "hold", 'h': "holder"}[id[0]]
+			if n[id] = fmt.Sprint("token", len(n)); found {
+				n[id] = fmt.Sprint(kind, len(n)-1, "@", shardOf(id))
+			}
+		}
+		return n[id]
+	})
+}

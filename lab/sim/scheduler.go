@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"time"
+)
+
+// maxSteps ends a schedule that spins. An ordinary one has a few thousand.
+const maxSteps = 1_000_000
+
+// A scheduler runs events in the order of simulated time, one at a time.
+type scheduler struct {
+	now       time.Duration
+	step      int64 // counts events, and so orders even those of one instant
+	violation string
+
+	events      events
+	issued      int64
+	current     *coroutine // nil in a plain event, which cannot wait
+	tasks, idle []*coroutine
+}
+
+type event struct {
+	at    time.Duration
+	order int64
+	run   func()
+}
+
+type events []*event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(*event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// A coroutine is a coroutine. It is used again when its work is done, because
+// growing a new stack costs more than most work does.
+type coroutine struct {
+	name   string
+	work   func()
+	site   *site // where its calls go, if it is a client
+	turn   *turn // shared by tasks that may hold one lock while they read
+	resume func()
+	yield  func(struct{}) bool
+	stop   func()
+}
+
+// A turn keeps its tasks from running while one of them waits with a lock.
+type turn struct {
+	owner *coroutine
+	until time.Duration
+}
+
+// unwind is the panic that ends a waiting task when its schedule is over.
+type unwind struct{}
+
+func (s *scheduler) breach(format string, args ...any) {
+	if s.violation == "" {
+		s.violation = fmt.Sprintf(format, args...)
+	}
+}
+
+func (s *scheduler) after(d time.Duration, run func()) {
+	s.issued++
+	heap.Push(&s.events, &event{s.now + max(d, 0), s.issued, run})
+}
+
+func (s *scheduler) spawn(name string, d time.Duration, work func()) {
+	s.after(d, func() {
+		if len(s.idle) == 0 {
+			s.idle = append(s.idle, s.newTask())
+		}
+		t := s.idle[len(s.idle)-1]
+		s.idle, t.name, t.work, t.turn = s.idle[:len(s.idle)-1], name, work, nil
+		t.site = nil
+		t.resume()
+	})
+}
+
+func (s *scheduler) newTask() *coroutine {
+	t := &coroutine{}
+	next, stop := iter.Pull(func(yield func(struct{}) bool) {
+		defer s.catch()
+		for t.yield = yield; ; s.park() {
+			t.work()
+			s.idle, t.turn = append(s.idle, t), nil
+		}
+	})
+	t.stop, t.resume = stop, func() {
+		s.current = t
+		next()
+		s.current = nil
+	}
+	s.tasks = append(s.tasks, t)
+	return t
+}
+
+// catch turns a panic in the code under test into a violation with a seed.
+func (s *scheduler) catch() {
+	if r := recover(); r != nil && r != (unwind{}) {
+		s.breach("panic: %v\n%s", r, debug.Stack())
+	}
+}
+
+// park waits until the current task is resumed, and has its turn.
+func (s *scheduler) park() {
+	for t := s.current; ; s.after(t.turn.until-s.now, t.resume) {
+		if !t.yield(struct{}{}) {
+			panic(unwind{})
+		}
+		if t.turn == nil || t.turn.owner == nil || t.turn.owner == t {
+			return
+		}
+	}
+}
+
+func (s *scheduler) sleep(d time.Duration) {
+	s.after(d, s.current.resume)
+	s.park()
+}
+
+// sleepLocked is sleep for a task that may hold a real lock.
+func (s *scheduler) sleepLocked(d time.Duration) {
+	if t := s.current; t.turn != nil {
+		*t.turn = turn{owner: t, until: s.now + d}
+		defer func() { t.turn.owner = nil }()
+	}
+	s.sleep(d)
+}
+
+// await calls start, and waits for the first call of done. It ignores the rest.
+func await[T any](s *scheduler, start func(done func(T))) T {
+	var result T
+	t, waiting := s.current, true
+	start(func(value T) {
+		if waiting {
+			result, waiting = value, false
+			s.after(0, t.resume)
+		}
+	})
+	s.park()
+	return result
+}
+
+func (s *scheduler) actor() string {
+	if s.current == nil {
+		return ""
+	}
+	return s.current.name
+}
+
+// runUntilEndOf runs events until script returns or something fails.
+func (s *scheduler) runUntilEndOf(name string, script func()) {
+	defer func() {
+		for _, t := range s.tasks {
+			t.stop()
+		}
+	}()
+	defer s.catch()
+	ended := false
+	s.spawn(name, 0, func() {
+		script()
+		ended = true
+	})
+	for !ended && s.violation == "" {
+		if s.step++; s.step > maxSteps || len(s.events) == 0 {
+			s.breach("no progress: the schedule has not ended after %d steps", s.step)
+			return
+		}
+		e := heap.Pop(&s.events).(*event)
+		s.now = e.at
+		e.run()
+	}
+}

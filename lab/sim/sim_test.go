@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var (
+	schedules = flag.Uint64("schedules", defaultSchedules(), "how many seeds to run")
+	firstSeed = flag.Uint64("from", 1, "the first of those seeds")
+	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print all of its trace")
+)
+
+const (
+	// enough is how many schedules must reach every rare path between them.
+	enough = 2000
+	// traceTail is how much of its trace a failure prints, unless -seed is given.
+	traceTail = 60
+)
+
+// defaultSchedules is small under the race detector, which slows a schedule
+// tenfold and has only one thread to watch. `make test` runs more without it.
+func defaultSchedules() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return enough / 10
+	}
+	return enough
+}
+
+func TestSchedules(t *testing.T)    { try(t, Ordinary) }
+func TestLinkRaces(t *testing.T)    { try(t, Linked) }
+func TestForcedStarts(t *testing.T) { try(t, Forced) }
+func TestRestarts(t *testing.T)     { try(t, Restarts) }
+func TestCopies(t *testing.T)       { try(t, Copies) }
+func TestWaits(t *testing.T)        { try(t, Waits) }
+
+func try(t *testing.T, f Family) {
+	if *onlySeed != 0 {
+		r := f.Trace(*onlySeed)
+		t.Log("\n" + strings.Join(r.Trace, "\n"))
+		if r.Violation != "" {
+			t.Fatalf("seed %d: %s", *onlySeed, r.Violation)
+		}
+		return
+	}
+	// The heap is tiny, and would otherwise be collected all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	total, failed := runSeeds(f, *firstSeed, *firstSeed+*schedules)
+	if len(failed) > 0 {
+		seed := slices.Min(failed)
+		r := f.Trace(seed)
+		t.Fatalf("seed %d: %s\n%s\nFor the whole trace: go test ./lab/sim -run %s -seed %[1]d",
+			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"), t.Name())
+	}
+	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, f.Table(total.Reached))
+	if missed := f.Missed(total.Reached); len(missed) > 0 && *schedules >= enough {
+		t.Errorf("no schedule reached: %q", missed)
+	}
+}
+
+// runSeeds stops at a failure, but finishes every seed below it.
+func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		wg.Go(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			for next < end && len(failed) == 0 {
+				seed := next
+				next++
+				mu.Unlock()
+				r := f.Run(seed)
+				mu.Lock()
+				total.Steps += r.Steps
+				if total.Reached.Add(r.Reached); r.Violation != "" {
+					failed = append(failed, seed)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return total, failed
+}
+
+func TestASeedReplays(t *testing.T) {
+	for seed := range uint64(40) {
+		f := []Family{Ordinary, Forced, Restarts, Copies}[seed/10]
+		plain, first, second := f.Run(seed), f.Trace(seed), f.Trace(seed)
+		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
+			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+type verb string
+
+const (
+	pin     verb = "Pin"
+	add     verb = "AddLayers"
+	publish verb = "Publish"
+)
+
+// A request is everything sent under one token, and what came of it.
+type request struct {
+	verb     verb
+	token    ids.Token
+	holder   *holder
+	layer    *layer // the target, the parent or the head; nil for a root
+	snapshot *ref   // if that is how the target is named
+	specs    []*api.LayerSpec
+	impostor bool // the token is that of another request, already decided
+
+	copies   int    // that have arrived
+	arrived  moment // its first copy
+	sealable bool   // at that moment
+	outcome  string // the name of what it made, or the reason that it did not
+	expired  moment
+	made     *ref
+	layers   []*layer
+}
+
+func (r *request) String() string {
+	target := "a new chain"
+	if r.snapshot != nil {
+		target = r.snapshot.name
+	} else if r.layer != nil {
+		target = r.layer.name
+	}
+	return fmt.Sprintf("%s %v by %s on %s", r.verb, r.token, r.holder.name, target)
+}
+
+// clientShard is in the clients' tokens, and in no link's.
+const clientShard = ids.MaxShards - 1
+
+func (w *world) newRequest(r request) *request {
+	at := w.now
+	if w.chance(w.faults.WildToken) {
+		at += w.skew(w.mix.ClientsAhead)
+	}
+	r.token = ids.TokenAt(dawn.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	w.oracle.requests = append(w.oracle.requests, &r)
+	return &r
+}
+
+func (r *request) clientCall(w *world) clientCall {
+	to := shardOf(r.holder.name)
+	if r.layer != nil {
+		to = r.layer.id.Shard
+	}
+	return clientCall{to, r.String, func(n *node, asked moment) error {
+		if r.arrived == 0 {
+			r.arrived, r.sealable = asked, w.oracle.uploaded(r.layer)
+		}
+		r.copies++
+		began, honest := w.now, w.oracle.age(r) >= 0
+		w.oracle.sawFuture = w.oracle.sawFuture || !honest
+		err := r.serve(n, asked)
+		if reason := reasonOf(err); err != nil && !reason.Retryable() {
+			w.oracle.refused(r, reason, asked)
+		}
+		if honest && r.copies == 1 && r.outcome != "" && !r.impostor {
+			n.witnessed = max(n.witnessed, began)
+		}
+		return err
+	}}
+}
+
+func reasonOf(err error) api.Reason { return api.ReasonOf(shard.Explain(err)) }
+
+// serve makes the call, and shows the oracle a grant.
+func (r *request) serve(n *node, asked moment) error {
+	o, ctx, token, target := n.w.oracle, context.Background(), r.token.String(), ""
+	if r.layer != nil {
+		target = r.layer.name
+	}
+	switch r.verb {
+	case pin:
+		req := &api.PinRequest{Token: token, Holder: r.holder.name, Target: &api.PinRequest_Layer{Layer: target}}
+		if r.snapshot != nil {
+			req.Target = &api.PinRequest_Snapshot{Snapshot: r.snapshot.name}
+		}
+		reply, err := n.Pin(ctx, req)
+		if err == nil && o.granted(r, reply.Hold.Id, asked) {
+			o.pinned(r, reply, asked)
+		}
+		return err
+	case add:
+		reply, err := n.AddLayers(ctx, &api.AddLayersRequest{Token: token, Holder: r.holder.name, Parent: target, Layers: r.specs})
+		if err == nil && o.granted(r, reply.Hold.Id, asked) {
+			o.added(r, reply, asked)
+		}
+		return err
+	}
+	labels := map[string]string{"layers": fmt.Sprint(r.layer.depth)}
+	reply, err := n.Publish(ctx, &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target, Labels: labels})
+	if err == nil && o.granted(r, reply.Snapshot.Id, asked) {
+		o.made(r, r.layer, nil, !reply.Snapshot.Deleted, asked)
+		o.sealed(r.layer)
+	}
+	return err
+}
+
+// decided takes a token's outcome, of which there may be only one (P3).
+func (o *oracle) decided(r *request, outcome string, asked moment) bool {
+	if h := o.w.historian; h != nil && !r.impostor {
+		h.decided(r, outcome, asked)
+	}
+	switch {
+	case r.impostor:
+		o.w.failf("one token, two requests: %v got %s", r, outcome)
+	case r.outcome != "" && outcome != r.outcome:
+		o.w.failf("one token, two results: %v got %s, and then %s", r, r.outcome, outcome)
+	case r.expired.before(asked):
+		o.w.failf("one token, two results: %v got token_expired, and then %s", r, outcome)
+	}
+	r.outcome = outcome
+	return o.w.violation == ""
+}
+
+func (o *oracle) granted(r *request, name string, asked moment) bool {
+	o.w.logf("grants %s to %v", name, r.token)
+	switch {
+	case r.made != nil && name != r.made.name:
+		o.w.failf("executed twice: %v made %s, and then %s", r, r.made.name, name)
+	case r.holder.fenced.before(r.arrived):
+		o.w.failf("grant after FenceHost replied: %v", r)
+	case r.layer != nil && r.layer.doomed.before(r.arrived):
+		o.w.failf("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.doom)
+	case r.snapshot != nil && r.snapshot.ended.before(r.arrived):
+		o.w.failf("ended reference lives again: %v was granted", r)
+	case r.depth() > schema.MaxDepth:
+		o.w.failf("chain too deep: %v was granted", r)
+	}
+	return o.decided(r, name, asked)
+}
+
+func (r *request) depth() int {
+	if r.layer == nil {
+		return len(r.specs)
+	}
+	return r.layer.depth + len(r.specs)
+}
+
+func (o *oracle) made(r *request, head *layer, h *holder, stands bool, asked moment) {
+	if r.made == nil {
+		r.made = o.newRef(r.outcome, head, h)
+	} else {
+		o.w.reachIf(!stands, replayedAfterEnd)
+		o.w.reachIf(stands && o.age(r) > 2*o.w.mix.Window, replayedBelowHorizon)
+	}
+	o.stands(r.made, stands, asked)
+}
+
+func (o *oracle) pinned(r *request, reply *api.PinResponse, asked moment) {
+	o.made(r, r.layer, r.holder, !reply.Hold.Released, asked)
+	if o.sealed(r.layer); !reply.Hold.Released {
+		o.chain(r.layer, reply.Chain, asked)
+	}
+}
+
+func (o *oracle) added(r *request, reply *api.AddLayersResponse, asked moment) {
+	if len(reply.Layers) != len(r.specs) || reply.Hold.Layer != reply.Layers[len(r.specs)-1].Id {
+		o.w.failf("wrong layer: %v got %v", r, reply)
+		return
+	}
+	top := r.layer
+	for i, told := range reply.Layers {
+		if i == len(r.layers) {
+			o.w.logf("adds %s", told.Id)
+			r.layers = append(r.layers, o.newLayer(told.Id, r.specs[i], top))
+		}
+		top = r.layers[i]
+		o.described(top, told, asked)
+	}
+	o.made(r, top, r.holder, !reply.Hold.Released, asked)
+}
+
+// refused requires a cause for each refusal.
+func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
+	w, rightly := o.w, false
+	switch gone := reason == api.NotFound; {
+	case reason == api.TokenExpired:
+		o.tokenExpired(r)
+		return
+	case reason == api.TokenMismatch && r.impostor:
+		w.reach(refusedMismatch)
+		return
+	case reason == api.HolderFenced:
+		rightly = r.holder.fenceAsked && w.reach(refusedFenced)
+	case reason == api.ChainTooDeep:
+		rightly = r.depth() > schema.MaxDepth && w.reach(refusedTooDeep)
+	case r.snapshot != nil:
+		rightly = (gone || reason == api.SnapshotDeleted) && r.snapshot.endAsked
+	case r.layer == nil:
+	case gone || reason == api.LayerCondemned:
+		rightly = r.layer.guards == 0
+		w.reachIf(gone, refusedForgotten)
+		w.reachIf(!gone, refusedCondemned)
+	case reason == api.LayerNotSealed && r.verb == pin:
+		rightly = !r.layer.sealed.before(r.arrived) && w.reach(refusedUnsealed)
+	case reason == api.LayerNotSealed && r.verb == publish:
+		rightly = !r.sealable
+	}
+	if o.decided(r, string(reason), asked) && !rightly {
+		w.failf("wrongful refusal: %v got %s", r, reason)
+	}
+	if r.snapshot == nil && r.layer != nil && (reason == api.LayerCondemned || reason == api.NotFound) {
+		o.condemned(r.layer, "a request got "+string(reason))
+	}
+}

@@ -1,0 +1,216 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/config"
+)
+
+// RecordEvery is the period of the nodes' ownership records. A shard that has
+// started cold waits for three of them before it may delete.
+const RecordEvery = 2 * time.Second
+
+// clone copies every node's disk, and runs the copy against the same buckets while
+// the original works. A node's URL is its name, so the copy gets a network of its own.
+// It must be the only fault, because a copy may win the bucket from an original that is down.
+func (f *fault) clone() {
+	nodes := f.live()
+	defer func() {
+		for _, n := range nodes {
+			f.check(os.RemoveAll(n.copyDir()))
+		}
+	}()
+	stale := f.IntN(3) > 0
+	fronts := f.copyDisks(nodes, stale)
+	if !f.Recover(f.ctx) || !f.Unattended(f.ctx) {
+		return
+	}
+	ns, err := newNamespace()
+	f.check(err)
+	if err != nil {
+		return
+	}
+	defer ns.close()
+	writes := &recordWrites{paths: map[string]bool{}}
+	for url, front := range fronts {
+		listener, err := ns.listen(hostOf(url))
+		f.check(err)
+		if err != nil {
+			return
+		}
+		server := &http.Server{Handler: writes.watch(front), ErrorLog: log.New(io.Discard, "", 0)}
+		defer server.Close()
+		go server.Serve(listener)
+	}
+	f.say("the copy starts (it reads stale records: %v)", stale)
+	for _, n := range nodes {
+		stop, err := startCopy(ns, n)
+		f.check(err)
+		if err != nil {
+			return
+		}
+		defer stop()
+	}
+	transport := f.users.HTTP().Transport.(*http.Transport).Clone()
+	transport.DialContext = ns.dial
+	defer transport.CloseIdleConnections()
+	f.misuse(&http.Client{Transport: transport}, nodes[0].URL, writes)
+}
+
+// recordWrites notes which ownership records the copy has tried to write.
+type recordWrites struct {
+	mu    sync.Mutex
+	paths map[string]bool
+}
+
+func (w *recordWrites) watch(store http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
+			w.mu.Lock()
+			w.paths[r.URL.Path] = true
+			w.mu.Unlock()
+		}
+		store.ServeHTTP(response, r)
+	})
+}
+
+// shards returns how many shards have tried.
+func (w *recordWrites) shards() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.paths)
+}
+
+func (p *process) copyDir() string { return p.Dir + ".copy" }
+
+func hostOf(url string) string {
+	_, host, _ := strings.Cut(url, "://")
+	return host
+}
+
+// copyDisks copies the disks at one moment: while the nodes are frozen, as a
+// snapshot of their volumes would, or after a crash or a clean stop of all.
+func (f *fault) copyDisks(nodes []*process, stale bool) (fronts map[string]http.Handler) {
+	switch f.IntN(4) {
+	case 0:
+		f.crash(nodes...)
+		defer f.restart(nodes...)
+	case 1:
+		f.terminate(nodes...)
+		defer f.restart(nodes...)
+	default:
+		f.say("freeze %v", names(nodes))
+		for _, n := range nodes {
+			n.Freeze()
+			defer n.Thaw()
+		}
+		clock.Sleep(f.ctx, 300*time.Millisecond) // a thread stops only when its system call is over
+	}
+	f.say("their disks are copied")
+	for _, n := range nodes {
+		f.check(os.CopyFS(n.copyDir(), os.DirFS(n.Dir)))
+	}
+	return f.network.FrontsForCopy(stale)
+}
+
+// startCopy starts the copy of a node. It listens where the original's proxy does.
+func startCopy(ns *namespace, n *process) (stop func(), err error) {
+	settings, err := config.Load(n.Config)
+	if err != nil {
+		return nil, err
+	}
+	settings.Dir = n.copyDir()
+	settings.Listen = hostOf(n.URL)
+	file := n.copyDir() + ".toml"
+	if err := settings.Save(file); err != nil {
+		return nil, err
+	}
+	output, err := os.OpenFile(n.copyDir()+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	cmd := exec.Command(n.Command[0], "serve", "--config", file)
+	cmd.Stdout = output
+	cmd.Stderr = output
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	stop = func() {
+		_ = cmd.Process.Kill() // it fails only if the process has ended
+		_ = cmd.Wait()
+	}
+	return stop, ns.do(cmd.Start)
+}
+
+// misuse does what somebody might who takes the copy for a scratch cluster: it
+// ends every snapshot and hold there. It goes on until the copy has given up, or all its
+// shards have ended their wait and tried to take the bucket, and then for some more time.
+func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
+	ctx, cancel := context.WithTimeout(f.ctx, f.Timeout)
+	defer cancel()
+	admin := api.NewAdminServiceClient(client, url)
+	for !f.everyShard(ctx, admin, func(*api.GetCollectorResponse) bool { return true }) {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			f.check(errors.New("the copy of the cluster never came up; see node*.copy.log"))
+			return
+		}
+	}
+	repository := api.NewRepositoryServiceClient(client, url)
+	ended := 0
+	for writes.shards() < f.users.Shards() && !f.anyForeign(ctx, admin) {
+		ended += f.endEverything(ctx, repository)
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			f.check(errors.New("the copy of the cluster neither gave up nor tried to write its records; see node*.copy.log"))
+			return
+		}
+	}
+	ended += f.endEverything(ctx, repository)
+	rest := 2 * RecordEvery
+	if writes.shards() == 0 {
+		rest += 3 * RecordEvery // its wait is not over yet
+	}
+	clock.Sleep(ctx, rest)
+	var states []string
+	f.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
+		states = append(states, fmt.Sprint(c.Ownership.GetState(), " with ", c.Condemned, " condemned"))
+		return true
+	})
+	f.say("the copy ended %d snapshots and holders, and tried to write %d records; its shards are %s", ended, writes.shards(), strings.Join(states, ", "))
+}
+
+// endEverything returns how many snapshots and holders it has ended.
+func (f *fault) endEverything(ctx context.Context, repository api.RepositoryServiceClient) (ended int) {
+	ctx, cancel := context.WithTimeout(ctx, RecordEvery)
+	defer cancel()
+	count := func(_ any, err error) {
+		if err == nil {
+			ended++
+		}
+	}
+	// A copy that knows what it is refuses all of this.
+	for _, name := range f.users.Namespaces() {
+		listed, _ := repository.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: name})
+		for _, s := range listed.GetSnapshots() {
+			count(repository.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: s.Id}))
+		}
+	}
+	listed, _ := repository.ListHolders(ctx, &api.ListHoldersRequest{})
+	for _, h := range listed.GetHolders() {
+		if !h.Fenced {
+			count(repository.FenceHost(ctx, &api.FenceHostRequest{Holder: h.Id, Reason: "it is only a copy"}))
+		}
+	}
+	return ended
+}

@@ -1,0 +1,265 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+// The cluster promises to keep a write as long as one disk that has it
+// survives. The faults in this file stay inside that limit, and go right up to it:
+//
+//   - A write is on a majority of its shard's replicas, so at most a minority
+//     is damaged at a time: one node, or two if every shard has five voters.
+//   - Damage lasts until every shard has committed a write that was sent after
+//     it. By then a majority of the present disks has all earlier writes.
+//   - A flipped bit may lie unnoticed, so it also lasts as long as its file.
+//   - A node lost for good is damage until no shard lists it. No other node is
+//     restarted in that time, because a shard may then wait for the lost one.
+//
+// So a second disk may be damaged before the first has been refilled. No write is lost,
+// but a shard cannot know that, and pauses its deletion. Only then may it need an operator.
+
+type flippedFile struct {
+	path string
+	info fs.FileInfo
+}
+
+// rotten reports whether a file with a flipped bit is still on the disk.
+func (p *process) rotten() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.flipped = slices.DeleteFunc(p.flipped, func(f flippedFile) bool {
+		info, err := os.Stat(f.path)
+		return err != nil || !os.SameFile(info, f.info)
+	})
+	return len(p.flipped) > 0
+}
+
+// forgetDamage takes away a recovered node's excuse for exiting.
+func (p *process) forgetDamage() {
+	if !p.rotten() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.excuses = 0
+	}
+}
+
+// lockDisks waits a while for the last damage to be repaired.
+func (f *fault) lockDisks() bool {
+	for range 100 {
+		if f.disks.TryLock() {
+			return true
+		}
+		clock.Sleep(f.ctx, 100*time.Millisecond)
+	}
+	return false
+}
+
+// victims returns all the nodes, and how many of the first may be damaged.
+func (f *fault) victims() (nodes []*process, count int) {
+	var rotten, sound []*process
+	for _, n := range f.shuffled() {
+		if n.rotten() {
+			rotten = append(rotten, n)
+		} else {
+			sound = append(sound, n)
+		}
+	}
+	count = 1
+	if f.Replicas == 5 && len(rotten)+len(sound) >= 5 && f.whyRecovering(f.ctx) == "" && f.users.Probe(f.ctx) {
+		count = 2
+	}
+	if len(rotten) > count {
+		count = 0
+	}
+	return append(rotten, sound...), count
+}
+
+// takeImage copies the disk of a node that is down. The first image is kept
+// for good, so that it comes to be from before changes of membership.
+func (f *fault) takeImage(n *process) {
+	if n.rotten() {
+		return
+	}
+	image := fmt.Sprintf("%s.image-%.1fs", n.Dir, f.record.Now().Seconds())
+	if slices.Contains(n.images, image) {
+		return
+	}
+	f.check(errors.Join(os.MkdirAll(n.Dir, 0o700), os.CopyFS(image, os.DirFS(n.Dir))))
+	if n.images = append(n.images, image); len(n.images) > 3 {
+		f.check(os.RemoveAll(n.images[1]))
+		n.images = slices.Delete(n.images, 1, 2)
+	}
+}
+
+// damage brings some nodes back with harmed disks while the others run.
+func (f *fault) damage(harm func(*fault, *process)) {
+	if !f.lockDisks() {
+		return
+	}
+	defer f.disks.Unlock()
+	nodes, count := f.victims()
+	if count == 0 {
+		return
+	}
+	nodes = nodes[:1+f.IntN(count)]
+	if !f.claim(nodes...) {
+		return
+	}
+	f.crash(nodes...)
+	f.harm(nodes, harm)
+	f.wait(0, 2*time.Second)
+	f.restart(nodes...)
+	f.release(nodes...)
+	f.users.Probe(f.ctx)
+}
+
+func (f *fault) harm(nodes []*process, harm func(*fault, *process)) {
+	for _, n := range nodes {
+		harm(f, n)
+		n.mu.Lock()
+		n.excuses = 2 // a third exit is a crash loop
+		n.mu.Unlock()
+		n.unrepaired.Add(1)
+		go f.awaitRepair(n)
+	}
+	all := f.live()
+	damaged := 0
+	for _, n := range all {
+		if n.unrepaired.Load() > 0 {
+			damaged++
+		}
+	}
+	if 2*damaged >= min(f.Replicas, len(all)) {
+		f.say("%d disks are damaged and not yet refilled", damaged)
+		f.logsLost.Store(true)
+	}
+}
+
+// awaitRepair ends at the latest with the storm, after which every replica must be ready.
+func (f *fault) awaitRepair(n *process) {
+	defer n.unrepaired.Add(-1)
+	for clock.Sleep(f.ctx, 100*time.Millisecond) && !f.caughtUp(f.ctx, n) {
+	}
+}
+
+// amnesia is the case that plain Raft gets wrong. A bare majority commits
+// while the others are cut off, and then dies. Part of it returns without
+// those writes, and with the others it is a majority that never saw them.
+func (f *fault) amnesia() {
+	if !f.lockDisks() {
+		return
+	}
+	defer f.disks.Unlock()
+	nodes, count := f.victims()
+	if count == 0 || !f.claim(nodes...) {
+		return
+	}
+	majority := min(len(nodes), f.Replicas)/2 + 1
+	forgetful, witnesses, behind := nodes[:count], nodes[count:majority], nodes[majority:]
+	reconnect := f.separate(names(nodes[:majority]), names(behind))
+	f.wait(1500*time.Millisecond, 3*time.Second)
+	f.crash(nodes[:majority]...)
+	if len(behind) > 0 && f.IntN(2) == 0 {
+		f.crash(behind...)
+	}
+	f.harm(forgetful, []func(*fault, *process){(*fault).rollBack, (*fault).rollBack, (*fault).wipe}[f.IntN(3)])
+	reconnect()
+	f.restart(slices.Concat(forgetful, behind)...)
+	f.wait(2*time.Second, 5*time.Second)
+	f.restart(witnesses...)
+	f.release(nodes...)
+	f.users.Probe(f.ctx)
+}
+
+func (f *fault) wipe(n *process) {
+	f.say("%s's disk is emptied", n.Name)
+	f.empty(n)
+}
+
+func (f *fault) empty(n *process) {
+	f.check(os.RemoveAll(n.Dir))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.flipped = nil
+}
+
+// rollBack gives the node an earlier disk. Before its first image, that is an empty one.
+func (f *fault) rollBack(n *process) {
+	if len(n.images) == 0 {
+		f.wipe(n)
+		return
+	}
+	image := n.images[f.IntN(len(n.images))]
+	f.say("%s gets the disk %s", n.Name, filepath.Base(image))
+	f.empty(n)
+	f.check(os.CopyFS(n.Dir, os.DirFS(image)))
+}
+
+func (f *fault) flipBits(n *process) {
+	var files []flippedFile
+	err := filepath.Walk(n.Dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			files = append(files, flippedFile{path, info})
+		}
+		return err
+	})
+	if len(files) == 0 || err != nil { // it has not run since it was emptied
+		return
+	}
+	for range 1 + f.IntN(4) {
+		// Of two files take the larger, since most files are tiny and most bytes are not in them.
+		file, other := files[f.IntN(len(files))], files[f.IntN(len(files))]
+		if other.info.Size() > file.info.Size() {
+			file = other
+		}
+		data, err := os.ReadFile(file.path)
+		if f.check(err); err != nil {
+			return
+		}
+		at, bit := f.IntN(len(data)), f.IntN(8)
+		data[at] ^= 1 << bit
+		f.check(os.WriteFile(file.path, data, 0o600))
+		f.say("flip bit %d of byte %d of %d in %s%s", bit, at, len(data), n.Name, file.path[len(n.Dir):])
+		n.mu.Lock()
+		n.flipped = append(n.flipped, file)
+		n.mu.Unlock()
+	}
+}
+
+// loseNode destroys a node, and brings a new one. It leaves a founder alive,
+// because new nodes join through the founders.
+func (f *fault) loseNode() {
+	if !f.lockDisks() {
+		return
+	}
+	defer f.disks.Unlock()
+	nodes, count := f.victims()
+	if count == 0 || f.lost == f.founders-1 || !f.claim(nodes...) {
+		return
+	}
+	victim, others := nodes[0], nodes[1:]
+	defer f.release(others...)
+	// A replica that is still in the start gate counts as one that restarts.
+	if !f.awaitRecovered(f.ctx) {
+		return
+	}
+	f.lost++
+	f.crash(victim)
+	f.check(victim.supervise(f.record))
+	f.setNodes(func(all []*process) []*process {
+		return slices.DeleteFunc(all, func(n *process) bool { return n == victim })
+	})
+	f.say("%s is lost for good", victim.Name)
+	f.linger()
+	defer f.release(f.addNode()...)
+	f.awaitRecovered(f.ctx)
+	f.users.Probe(f.ctx)
+}

@@ -1,0 +1,138 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/lab/torture/history"
+	"github.com/tidemark/tidemark/lab/torture/workload"
+)
+
+// This file loses a majority's disks, and plays the operator of "A majority is
+// lost" in docs/operations.md. Every node must have a replica of every shard.
+
+// LoseMajority lets a majority work on without the other nodes, and then empties its
+// disks. It calls stopUsers at that moment. It returns once the shards have recovered.
+func (in *Injector) LoseMajority(ctx context.Context, stopUsers func()) (err error) {
+	f := in.newFault(ctx, kind{name: "lose-majority", cause: func(f *fault) {
+		lost, survivors := f.loseMajority(stopUsers)
+		err = f.startAgain(lost, survivors)
+	}})
+	f.run()
+	return err
+}
+
+func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
+	f.network.Flush() // no request from before the loss may come after it
+	f.wait(2*time.Second, 4*time.Second)
+	nodes, _ := f.victims()
+	lost = nodes[:len(nodes)/2+1]
+	survivors = nodes[len(lost):]
+
+	// While these are frozen, each commit needs every survivor. So the survivors'
+	// logs have all that was acknowledged before the probe.
+	loss := history.Event{Op: history.Loss, Start: f.record.Now(), Result: history.OK}
+	for _, n := range lost[1:] {
+		n.Freeze()
+	}
+	f.users.Probe(f.ctx)
+	for _, n := range lost[1:] {
+		n.Thaw()
+	}
+	f.crash(survivors...)
+	f.users.Probe(f.ctx)
+	f.wait(3*time.Second, 8*time.Second) // less than replace_after
+	f.crash(lost...)
+	stopUsers()
+	clock.Sleep(f.ctx, time.Second) // for the last DELETEs to be recorded
+	f.record.Add(loss)
+	for _, n := range lost {
+		f.wipe(n)
+	}
+	f.recovering = true
+	return lost, survivors
+}
+
+// startAgain takes steps 1 to 3 of the runbook. The lost nodes come back with empty
+// disks, either at once or after a forced start.
+func (f *fault) startAgain(lost, survivors []*process) error {
+	f.restart(survivors...)
+	if f.Seed%2 == 0 {
+		err := f.until("the shards are forced to start", func() bool {
+			_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the survivors have mustered
+			return f.everyShard(f.ctx, f.users.Admin(), func(*api.GetCollectorResponse) bool { return true })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	f.restart(lost...)
+	return f.until("the shards have settled", func() bool {
+		if f.anyForeign(f.ctx, f.users.Admin()) {
+			_ = f.operate("force-start", "--yes") // if it fails, a shard is still foreign next time
+		}
+		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+		defer cancel()
+		_, err := f.users.Admin().Settle(ctx, &api.SettleRequest{})
+		return err == nil
+	})
+}
+
+// SetUsers names the workload that probes the cluster. It is called between storms.
+func (in *Injector) SetUsers(users *workload.Workload) { in.users = users }
+
+// exitProblems is the exit code of an fsck that has found some.
+const exitProblems = 5
+
+// AcceptLoss gives up what the lost commits deleted and made. Deletion stays paused.
+func (in *Injector) AcceptLoss(ctx context.Context) (err error) {
+	f := in.newFault(ctx, kind{name: "accept-loss", cause: func(f *fault) {
+		err = f.operate("fsck")
+		exit, exited := errors.AsType[*exec.ExitError](err)
+		if exited && exit.ExitCode() == exitProblems {
+			err = nil // the next fsck must find none
+		}
+		if err == nil {
+			err = errors.Join(f.operate("gc", "accept-loss", "--yes"), f.operate("fsck"))
+		}
+	}})
+	f.run()
+	return err
+}
+
+// Resume lets the shards delete again. From then on they must need no operator.
+func (in *Injector) Resume(ctx context.Context) (err error) {
+	f := in.newFault(ctx, kind{name: "resume", cause: func(f *fault) {
+		f.record.Add(history.Event{Op: history.Resume, Start: f.record.Now(), Result: history.OK})
+		err = f.operate("gc", "resume")
+		f.recovering = false
+	}})
+	f.run()
+	return err
+}
+
+// operate runs a command as an operator would.
+func (f *fault) operate(args ...string) error {
+	nodes := f.live()
+	cmd := exec.CommandContext(f.ctx, nodes[0].Command[0], args...)
+	if credential := f.cluster.Admin(); credential != "" {
+		cmd.Args = append(cmd.Args, "--credential="+credential)
+	}
+	for _, n := range nodes {
+		cmd.Args = append(cmd.Args, "--node="+n.URL)
+	}
+	output, err := cmd.CombinedOutput()
+	line := "tidemark " + strings.Join(args, " ")
+	if err != nil {
+		f.say("%s: %v", line, err)
+		return fmt.Errorf("%s: %w\n%.4000s", line, err, output)
+	}
+	f.say("%s", line)
+	return nil
+}

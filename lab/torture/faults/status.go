@@ -1,0 +1,170 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/lab/torture/history"
+)
+
+// A report is what a node says of its replicas, by shard.
+type report struct {
+	Hosted map[int]struct {
+		ID    uint64
+		Ready bool
+	}
+	Members map[int]struct{ Voters, Learners map[uint64]string }
+}
+
+// ask returns a node's report as it sent it. It goes past the proxy.
+func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	scheme, _, _ := strings.Cut(n.URL, ":")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Listen+"/cluster/status", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := in.users.HTTP().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+// caughtUp reports whether a node has every replica that it should, and all are ready.
+func (in *Injector) caughtUp(ctx context.Context, n *process) bool {
+	var r report
+	text, err := in.ask(ctx, n)
+	if err != nil || json.Unmarshal(text, &r) != nil || len(r.Members) == 0 {
+		return false
+	}
+	for shard, members := range r.Members {
+		for _, url := range members.Voters {
+			if url == n.URL && !r.Hosted[shard].Ready {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// whyRecovering says why the cluster is not at full strength, or "" if it is: each
+// shard has all its voters, on nodes that exist, past the start gate and caught up.
+func (in *Injector) whyRecovering(ctx context.Context) string {
+	if len(in.databases) > 0 {
+		return in.unready(ctx)
+	}
+	nodes, reports := in.live(), map[string]report{}
+	for _, n := range nodes {
+		var r report
+		text, err := in.ask(ctx, n)
+		if err == nil {
+			err = json.Unmarshal(text, &r)
+		}
+		if err != nil {
+			return fmt.Sprintf("%s gives no report: %v", n.Name, err)
+		}
+		reports[n.URL] = r
+	}
+	for _, n := range nodes {
+		for shard := range in.users.Shards() {
+			members := reports[n.URL].Members[shard]
+			if len(members.Voters) != min(in.Replicas, len(nodes)) || len(members.Learners) > 0 {
+				return fmt.Sprintf("%s says that the members of shard %d are %+v", n.Name, shard, members)
+			}
+			for id, url := range members.Voters {
+				if replica := reports[url].Hosted[shard]; replica.ID != id || !replica.Ready {
+					return fmt.Sprintf("voter %d of shard %d, at %s, has not caught up", id, shard, url)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+func (in *Injector) awaitRecovered(ctx context.Context) bool {
+	for in.whyRecovering(ctx) != "" {
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// describe says what state a stuck cluster is in.
+func (in *Injector) describe() string {
+	ctx := context.Background()
+	text := in.whyRecovering(ctx) + "\n"
+	for _, n := range in.live() {
+		said, err := in.ask(ctx, n)
+		if err != nil {
+			said = fmt.Appendln(nil, err)
+		}
+		text += fmt.Sprintf("  %s: %s", n.Name, said)
+	}
+	return text
+}
+
+// Unattended records whether, within the cluster's timeout and with no operator,
+// every shard owns the bucket, collects, and has no loss that waits to be accepted. The one
+// exception is a shard that rightly believes that it has lost most of its logs. It is
+// resumed, but it has lost nothing, so it gets no takeover and no loss is accepted.
+func (in *Injector) Unattended(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, in.Timeout)
+	defer cancel()
+	e := history.Event{Op: history.Unattended, Start: in.record.Now(), Result: history.OK}
+	var last *api.GetCollectorResponse
+	well := func(c *api.GetCollectorResponse) bool {
+		last = c
+		collects := c.Paused == "" && c.Losses.GetMissingLayers() == 0 && c.Losses.GetUnaccountedObjects() == 0
+		return c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER && (collects || in.recovering)
+	}
+	defer in.logsLost.Store(false)
+	operator := &fault{Injector: in, ctx: ctx, kind: kind{name: "resume-after-lost-logs", cause: func(f *fault) {
+		_ = f.operate("gc", "resume") // it is refused until the shards have recovered
+	}}}
+	for !in.everyShard(ctx, in.users.Admin(), well) {
+		if in.logsLost.Load() && !in.recovering && strings.Contains(last.GetPaused(), "lost a majority of its disks") {
+			operator.story = nil
+			operator.run()
+		}
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
+			e.Result = history.Failed
+			e.Detail = fmt.Sprint("the faults had ended, but a shard still waits: ", last)
+			break
+		}
+	}
+	in.record.Add(e)
+	return e.Result == history.OK
+}
+
+// everyShard reports whether each shard answers, and with a state that is accepted.
+func (in *Injector) everyShard(ctx context.Context, admin api.AdminServiceClient, accept func(*api.GetCollectorResponse) bool) bool {
+	for shard := range uint32(in.users.Shards()) {
+		limited, cancel := context.WithTimeout(ctx, 3*time.Second)
+		state, err := admin.GetCollector(limited, &api.GetCollectorRequest{Shard: shard})
+		cancel()
+		if err != nil || !accept(state) {
+			return false
+		}
+	}
+	return true
+}
+
+// anyForeign reports whether a shard has found another history's record in the bucket.
+func (in *Injector) anyForeign(ctx context.Context, admin api.AdminServiceClient) (foreign bool) {
+	in.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
+		foreign = c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+		return !foreign
+	})
+	return foreign
+}

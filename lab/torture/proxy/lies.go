@@ -1,0 +1,103 @@
+package proxy
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/lab/torture/history"
+)
+
+// This file has the store's false answers. Only nodes get them, because the
+// workload's reads are the evidence of what the bucket really has.
+
+// fromNode tells a node's request from a host's, which has its signature in the URL.
+func fromNode(r *http.Request) bool { return r.Header.Get("Authorization") != "" }
+
+// A memory keeps earlier replies of one store, by the request's path and query.
+type memory struct {
+	mu       sync.Mutex
+	listings map[string]*reply  // the first since it was last cleared
+	records  map[string]message // by key, the latest request that has read an ownership record
+}
+
+// maxListings bounds the memory, and with it the age of a stale listing.
+const maxListings = 2000
+
+func newMemory() *memory {
+	return &memory{listings: map[string]*reply{}, records: map[string]message{}}
+}
+
+// firstListing returns the earliest answer to a listing, which may be this one.
+func (m *memory) firstListing(uri string, answer *reply) *reply {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if first := m.listings[uri]; first != nil {
+		return first
+	}
+	if len(m.listings) == maxListings {
+		clear(m.listings)
+	}
+	m.listings[uri] = answer
+	return answer
+}
+
+// read carries a node's GET or HEAD of one object.
+func (s store) read(ctx context.Context, m message, key string) *reply {
+	isRecord := m.Method == http.MethodGet && strings.Contains(key, "/owners/")
+	if old := s.oldRecords[key]; isRecord && old != nil {
+		return old
+	}
+	mishap := DenyOwnObject
+	if strings.HasPrefix(key, "layers/") {
+		mishap = DenyLayer
+	}
+	if s.happens(mishap) {
+		s.record.Add(history.Event{Op: history.Denial, Start: s.record.Now(), Keys: []string{key}, Result: history.Missing})
+		return &reply{status: http.StatusNotFound,
+			body: []byte("<Error><Code>NoSuchKey</Code><Message>The specified key does not exist.</Message></Error>")}
+	}
+	answer := s.send(ctx, m)
+	if isRecord && answer != nil && answer.status == http.StatusOK && s.caller != history.Copy {
+		s.memory.mu.Lock()
+		defer s.memory.mu.Unlock()
+		s.memory.records[key] = m
+	}
+	return answer
+}
+
+// presentRecords reads the ownership records again. The last answer to a node will
+// not do: its shard has replaced that record, and so a copy would refuse it as stale.
+func (s store) presentRecords() map[string]*reply {
+	s.memory.mu.Lock()
+	reads := maps.Clone(s.memory.records)
+	s.memory.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	records := map[string]*reply{}
+	for key, read := range reads {
+		records[key] = s.send(ctx, read)
+	}
+	return records
+}
+
+// FrontsForCopy returns the stores' proxies for a copy of the cluster, by their
+// URLs. They record its DELETEs as the copy's. If stale is set, they show it the
+// ownership records as they are now, for ever, so only its failed writes can stop it.
+func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
+	n.mu.Lock()
+	stores := maps.Clone(n.stores)
+	n.mu.Unlock()
+	fronts := map[string]http.Handler{}
+	for url, s := range stores {
+		s.caller = history.Copy
+		if stale {
+			s.oldRecords = s.presentRecords()
+		}
+		fronts[url] = s
+	}
+	return fronts
+}
