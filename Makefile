@@ -63,7 +63,7 @@ BASELINES := raft postgres plain
 CONTAINERD_LAYERS := 10000 100000 1000000
 
 STANDARD := bin/tidemark-lab bench --layers 20000000 --json
-bench: lab ## Repeat the one-machine rows of docs/benchmarks.md (about 40 minutes, on a quiet machine)
+bench: lab ## Repeat the one-machine rows of docs/evidence/benchmarks.md (about 40 minutes, on a quiet machine)
 	$(STANDARD) --rate 4000 --find-capacity
 	$(STANDARD) --rate 8000 --duration 10m
 	$(STANDARD) --rate 8000 --duration 1m --collector=false
@@ -80,9 +80,9 @@ grid: lab ## Hit a loaded cluster with each fault in turn (9 minutes; most fault
 	go build -o bin/probe ./lab/probe
 	python3 -B lab/faults/grid.py $(ARGS)
 
-plots: ## Draw docs/results/*.svg from the tables beside them, with gnuplot from Debian
+plots: ## Draw docs/evidence/results/*.svg from the tables beside them, with gnuplot from Debian
 	@command -v gnuplot >/dev/null || { apt-get update && apt-get install -y --no-install-recommends gnuplot-nox; }
-	cd docs/results && gnuplot plots.gnuplot
+	cd docs/evidence/results && gnuplot plots.gnuplot
 
 bench-baselines: lab system-packages ## Measure BASELINES (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
 	go build -C lab/baselines -o ../../bin/baselines .
@@ -102,7 +102,7 @@ power-cut: ## Cut the power under the local store, a volume and the Raft engine,
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume ./internal/engine/raft
 
 conformance: ## Run the store's conformance suite against each [[store]] of CONFIG=FILE, without the checks that match SKIP
-	@test -f "$(CONFIG)" || { echo "give CONFIG=FILE; docs/stores.md has an example"; exit 2; }
+	@test -f "$(CONFIG)" || { echo "give CONFIG=FILE; docs/how-to/stores.md has an example"; exit 2; }
 	TIDEMARK_CONFORMANCE_CONFIG=$(abspath $(CONFIG)) go test -count=1 -v -run ConfiguredStores $(if $(SKIP),-skip '//$(SKIP)') ./internal/store
 
 seaweedfs: ## Run the store's conformance suite against SeaweedFS, which takes minutes to build
@@ -173,7 +173,7 @@ volumes: ## Compare volumes with byte arrays through 40 long random runs, with d
 	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./volume -small-disk /mnt -moves 20000'
 
 .PHONY: audit
-audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/audit.md
+audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/evidence/audit.md
 	go test -count=1 -timeout 0 -v ./lab/audit $(AUDIT)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
@@ -186,7 +186,7 @@ renewal: ## Grow from three nodes to five and back three times, in storms of fau
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./lab/torture
 
-console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/
+console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/images
 	@(for program in chromium certutil openssl; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core libnss3-tools openssl; }
 	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOTS),-screenshots $(abspath $(SCREENSHOTS)))
@@ -200,10 +200,10 @@ dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, 
 	@command -v prometheus >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
 	go test -tags browser -count=1 -run Dashboard ./test
 
-mutants: ## Plant each known bug, require a test to catch it, and update docs/mutants.md
+mutants: ## Plant each known bug, require a test to catch it, and update docs/evidence/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./lab/mutants -plant
 
-generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference.md
+generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference/calls.md
 	cd api && ../.tools/buf generate && ../.tools/buf generate --template buf.doc.yaml
 	go run ./sdk/generate
 

@@ -172,7 +172,7 @@ type OpenVolumeRequest struct {
 	// VM had. If the VMM is given here, as in "firecracker/1.15.0", its release must match too.
 	Vmm   string `protobuf:"bytes,4,opt,name=vmm,proto3" json:"vmm,omitempty"`
 	Force bool   `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"` // open it even if it does not fit
-	// Where hosts need grants, give one of these two; see docs/grants.md.
+	// Where hosts need grants, give one of these two; see docs/how-to/grants.md.
 	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // it names the snapshot, so `snapshot` may be left out
 	// An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest.
 	ForkOf        string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`

@@ -4,6 +4,6 @@ inputs:
     exclude_paths: [peer.proto]
 plugins:
   - local: ../.tools/protoc-gen-doc
-    out: ../docs
-    opt: reference.tmpl,reference.md
+    out: ../docs/reference
+    opt: reference.tmpl,calls.md
     strategy: all

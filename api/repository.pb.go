@@ -110,7 +110,7 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 type LayerSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
-	// and a check of its key; see docs/encryption.md.
+	// and a check of its key; see docs/how-to/encryption.md.
 	Kind   string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored bytes
 	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored bytes, in hex; with parts, of their SHA-256s end to end
@@ -684,7 +684,7 @@ func (x *Snapshot) GetPublishedBy() *Actor {
 	return nil
 }
 
-// What a host may do on the strength of a hold. They come from a grant; see docs/grants.md.
+// What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md.
 type Terms struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`                                                                                 // the ID of the API key that signed the grant
@@ -1352,7 +1352,7 @@ type PinRequest struct {
 	Presign  bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                    // send URLs and a renewal too; it is not part of the request's identity
 	PackUrls bool                `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"` // likewise; the node may send packed_urls in place of each layer's transfer
 	Packed   bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`                     // likewise; unless it sends transfers, the node may send packed_chain in place of chain
-	// A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+	// A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
 	// identity, and a retry needs neither. A grant names this request's token and snapshot.
 	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Up to three live holds of the caller's, which together have the layers that the request names.

@@ -14,7 +14,7 @@ import (
 // answer with the first use's hold, which either user could then end under the other.
 var ErrGrantUsed = fmt.Errorf("%w: the grant has been used, and makes only one hold; ask the scheduler for another", api.NotGranted)
 
-// A Grant lets one host make one hold. docs/grants.md has the rules.
+// A Grant lets one host make one hold. docs/how-to/grants.md has the rules.
 type Grant struct {
 	// Host is the name in the host's certificate.
 	Host string

@@ -1,4 +1,4 @@
-# Prometheus rules. docs/monitoring.md says what to do about each, and `make alerts` tests them.
+# Prometheus rules. docs/how-to/monitoring.md says what to do about each, and `make alerts` tests them.
 # They expect one job for each cluster.
 groups:
   - name: tidemark-reclaimed # P4: a layer with no references is deleted within an hour
@@ -62,7 +62,7 @@ groups:
         annotations:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} does not keep up."
 
-  - name: tidemark-problems # docs/monitoring.md lists the kinds
+  - name: tidemark-problems # docs/how-to/monitoring.md lists the kinds
     rules:
       - alert: TidemarkNodeHasProblem
         expr: max by (job, instance, kind) (tidemark_node_problem) > 0

@@ -1,5 +1,5 @@
 // Package files stores files, such as a VM's memory, disk and state, as
-// snapshots, and gets them back. docs/files.md is the guide.
+// snapshots, and gets them back. docs/how-to/files.md is the guide.
 //
 // Each snapshot adds one layer, in the format of package layer. Errors match
 // layer.ErrCorrupt or client.ErrCorrupt for damaged objects, layer.ErrChanged

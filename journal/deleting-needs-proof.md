@@ -106,7 +106,7 @@ The first version made a shard that was not yet founded wait for pins that it co
 The wait and the search [were later rebuilt](waiting-while-leaders-move.md), because they did not end on sixty machines.
 
 **Left as it is.** Lost commits that uploaded nothing and made no link leave no trace. Rolling back the catalog and the buckets together issued
-8 of 10 snapshot IDs again, and nothing is left that could know; [the guarantees](../docs/guarantees.md#what-it-assumes) now say so.
+8 of 10 snapshot IDs again, and nothing is left that could know; [the guarantees](../docs/reference/guarantees.md#what-it-assumes) now say so.
 
 ## Two repositories issued the same IDs
 

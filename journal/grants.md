@@ -2,7 +2,7 @@
 
 A host's certificate used to allow every snapshot. One host read 200 tenants' images by counting down from its own IDs.
 It kept a deleted snapshot's bytes by publishing them in a namespace that nobody knew of. And it made a tenant's
-`prune` delete real snapshots, by publishing five look-alikes. [docs/grants.md](../docs/grants.md) has the rules that
+`prune` delete real snapshots, by publishing five look-alikes. [docs/how-to/grants.md](../docs/how-to/grants.md) has the rules that
 replace this. Of the options below, only the chosen ones were built.
 
 ## The format

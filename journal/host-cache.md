@@ -4,7 +4,7 @@
 
 Each reader of a snapshot had its own cache in memory, of decoded chunks. In a trial, 50 forks fetched 2,077 MiB where 47 would have done,
 and nothing outlived a process. A push read every index again: 236 requests at depth 60. And twenty cold resumes at once are bound by the
-processor, so fetching ahead must cost little of it. [docs/cache.md](../docs/cache.md) is the result.
+processor, so fetching ahead must cost little of it. [docs/internals/cache.md](../docs/internals/cache.md) is the result.
 
 ## A cache that is not trusted needs no care
 

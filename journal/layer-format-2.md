@@ -3,7 +3,7 @@
 ## The problem
 
 Much of a guest's page cache is also on its disk, and version 1 stored it twice. A fault on one page decoded 256 KiB. Layers are to be
-encrypted. Each of these changes the format, so it changed once. [docs/layer-format.md](../docs/layer-format.md) is the result.
+encrypted. Each of these changes the format, so it changed once. [docs/reference/layer-format.md](../docs/reference/layer-format.md) is the result.
 
 ## One sequence of blocks
 

@@ -14,7 +14,7 @@ everything on it holds half of that, with 12 cores idle, and a publish takes 70 
 The local store makes and removes 3,400 small files a second. Each is about four writes and a discard,
 on a disk with one queue, and the log's syncs wait in that queue. So on one machine the limit is the
 stand-in for S3, and not the catalog. With four stores in memory, the same kind of machine held 13,188
-and 15,101 a second in short steps, with 27 cores busy (`docs/results/peers.md`).
+and 15,101 a second in short steps, with 27 cores busy (`docs/evidence/results/peers.md`).
 
 ## What was tried
 

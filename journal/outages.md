@@ -19,7 +19,7 @@ queues, so that class may take only 768 of them. The same goes for the memory th
 `/readyz` made an empty commit on every shard. So one shard that was down took every node out of its load balancer, and
 anybody without a credential could fill the arbiters' queues. Caching the answer would have cured only the second.
 
-It now reads what the node already knows ([the rule](../docs/monitoring.md#is-a-node-ready)). The hard case is a node that restarts
+It now reads what the node already knows ([the rule](../docs/how-to/monitoring.md#is-a-node-ready)). The hard case is a node that restarts
 while one of its shards is down. A rolling restart must wait for that replica, and a load balancer must not. Leaving out every
 shard that has no leader would let a rolling restart run on during an ordinary election. So a shard is left out only if
 another of its voters has been silent for 5 s, and some other shard has a leader. A rolling restart therefore no longer stops by itself

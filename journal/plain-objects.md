@@ -64,7 +64,7 @@ different calls for ever. A push of 6 GiB to Ceph now took 19 s, on a larger mac
 ## Reading back
 
 Reading 4 PB takes too long to be the only check, and what Ceph loses is the end of an object. So `fsck` and the scrub read the
-last 4 KiB of each object, and whole layers only on request or slowly ([how to use them](../docs/operations.md#reading-layers-back)).
+last 4 KiB of each object, and whole layers only on request or slowly ([how to use them](../docs/how-to/operations.md#reading-layers-back)).
 `make ceph` removes an object's tail below the gateway, and `fsck` finds it.
 
 The scrub keeps no place in the catalog. Each leader begins at a random layer, so the time to come round is an expectation and no bound.

@@ -99,4 +99,4 @@ that others kept at a load of 97, 93 and 596. So only the CPU times say much.
 | Through a rolling restart | 140, 291, 844 | 114, 244, 436 |
 
 Five cost 29 to 49% more CPU, and two thirds more disk. Their slowest pin was lower in each round with no fault and through the restarts, by less than the rounds differ. The paused node also led a shard, which five
-replicas do not help, so **a slow follower alone was not measured**. The advice rests on what each survives, and not on the tail: [replication.md](../docs/replication.md#three-replicas-or-five).
+replicas do not help, so **a slow follower alone was not measured**. The advice rests on what each survives, and not on the tail: [replication.md](../docs/internals/replication.md#three-replicas-or-five).

@@ -39,7 +39,7 @@ reach each rare path showed that links were hardly raced:
 
 The test now fails if any path is never reached.
 
-The [mutants](../docs/mutants.md) of the core, link and join models were all caught at once. Five of our
+The [mutants](../docs/evidence/mutants.md) of the core, link and join models were all caught at once. Five of our
 own survived, and each showed a promise that the oracle did not know:
 
 - `pauseIgnored`: nothing checked that a pause stops anything.
@@ -128,7 +128,7 @@ Of 10,000 schedules, 1,857 failed, and among them were the gaps that were known:
 **Chance was not enough.** With starts forced at random times, 6 of 23 planted bugs survived 2,000 seeds. Most need one message to outlast both the
 loss and the settling. Holding up a call and forcing a start at one end hardly helped either. What did was to lure the call with a short script, keep other faults
 away, and undo the very commit that the message rests on (`trap.go`). Two of the six break no promise that we can find, and were left out. The other 21
-[are caught](../docs/mutants.md#forced-starts), with one more, but the rarest in only 1 of 2,000 seeds. A schedule has about 14,000 steps.
+[are caught](../docs/evidence/mutants.md#forced-starts), with one more, but the rarest in only 1 of 2,000 seeds. A schedule has about 14,000 steps.
 
 | Seed | Where | What |
 |---|---|---|
@@ -137,7 +137,7 @@ away, and undo the very commit that the message rests on (`trap.go`). Two of the
 | 37536, at 7eb7e6e | The first walk | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compared only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Now the walk asks the store about each object that is newer than the horizon (`sizesTrusted`). The simulated store has a right clock. |
 
 Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. With its fix (da45f5d) it passes, and so do the 70,000 from 100,001 on.
-Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](../docs/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
+Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](../docs/evidence/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
 ## Several histories
 
@@ -146,7 +146,7 @@ It keeps the tree of all commits of all histories, and knows which commit prepar
 
 - No layer, snapshot, hold or holder number is issued twice, by any two histories.
 - A DELETE is for a layer that this history issued or an operator was shown, and in every bucket a record has named a commit of this history in which that layer is condemned.
-- No history that contains the record has a reference to that layer, or a link whose hold is released. [The documented cases](../docs/guarantees.md#a-second-history) are excused.
+- No history that contains the record has a reference to that layer, or a link whose hold is released. [The documented cases](../docs/reference/guarantees.md#a-second-history) are excused.
 - A write replaces only a record of its own history, or the very value that an operator saw. A missing one is made again only on an operator's word.
 - Nothing is granted after a cold start under a foreign record, after reading one, or after a final record.
 - A snapshot or hold goes only if its end was asked for, or an operator was shown a missing layer of its chain.
@@ -168,7 +168,7 @@ In the end one cluster is kept and forced to start, and then exactly the chains 
 | A record was taken over while another history ran | 330 |
 | An object was deleted on an operator's word | 625 |
 
-The seeds below are those of the drafts that found the bugs. Each bug is now [planted](../docs/mutants.md), unless no name is given.
+The seeds below are those of the drafts that found the bugs. Each bug is now [planted](../docs/evidence/mutants.md), unless no name is given.
 
 | Seed | Where | What |
 |---|---|---|

@@ -116,7 +116,7 @@ it. A new leader's first entry reaches only N, and then that leader loses it. N 
 is the floor, and N takes itself for a learner. Nobody can be elected, and `force-start` declines, as the
 muster succeeds. Now a learner's log sets no floor (`floorFromALearner`).
 
-The model also made two assumptions explicit, which `docs/replication.md` now states. One is that the old
+The model also made two assumptions explicit, which `docs/internals/replication.md` now states. One is that the old
 list's voters need not all have lost their disks to be misled: one that never heard of the change counts
 too. The other is that a leader which a whole majority has forgotten stays forgotten.
 

@@ -1,6 +1,6 @@
 # The torture test
 
-Written by a tester who did not write the system, from its specification and the API. `docs/guarantees.md` says what it checks.
+Written by a tester who did not write the system, from its specification and the API. `docs/reference/guarantees.md` says what it checks.
 
 ## How the checker works, and why
 
@@ -60,7 +60,7 @@ By a reviewer who wrote neither the tests nor the changes.
 | The operator's host, more shards and stores (10d954c; correction 1) | Yes, it checked less than it said. | Stricter. A new shard that never serves fails the recovery. |
 | Time limits and concurrency in the audit (1cd9bf8, 0e54fcc) | Yes, by reading: one call to a lost machine could use up the whole patience. | Yes. The same calls are made, the overall limits are the same, and a call that never succeeds is a violation. |
 | No race detector on torture in `make test` (6a7c4f2; correction 2) | No, only slow. | **Weaker**, as the run had moved behind a target that needs root. It is now `make race-torture`, which does not. `make test` still lacks it. |
-| `TestANodeJoinsBehindAProxy` speaks h2c (0539bcf) | Yes. Behind the old proxy the node never gets ready. That is a real demand on proxies, which no document stated; `docs/replication.md` now does. | Yes, the assertions are the same. |
+| `TestANodeJoinsBehindAProxy` speaks h2c (0539bcf) | Yes. Behind the old proxy the node never gets ready. That is a real demand on proxies, which no document stated; `docs/internals/replication.md` now does. | Yes, the assertions are the same. |
 | The SDK's frozen, deposed and swallowed tests (d0fb0c6) | By their author's account two could not fail, because the third rule rescued the call. The new ones do fail without their rule. | **Weaker** in two ways: the call no longer had to succeed, nor to go to the new leader. `TestACallThatWasCutShortIsFinished` restores both. |
 | Placement lets five voters fall to three (094807d) | It encoded the policy that T2 showed to be wrong. | Yes: no working voter may go, and the full number must be reached in the end. It now also requires that no lost voter is left. |
 
@@ -79,7 +79,7 @@ By reading: an error that quoted a large request ended the trunk for all its cal
 
 ## The second review
 
-By the auditor ([docs/audit.md](../docs/audit.md)), who wrote neither these tests nor the changes, on 503ccc3.
+By the auditor ([docs/evidence/audit.md](../docs/evidence/audit.md)), who wrote neither these tests nor the changes, on 503ccc3.
 
 | Change | Verdict |
 |---|---|
@@ -114,14 +114,14 @@ The run on separate machines was made at 65b74a0 and d8288f5, with the same 25 f
 In the first, the audit crawled while it waited on the destroyed machine, and I put an empty machine at
 that address, after the faults had ended, so that it could finish.
 
-None of these found the two bugs in `docs/replication.md`. A benchmark did, by accident, because its shards
+None of these found the two bugs in `docs/internals/replication.md`. A benchmark did, by accident, because its shards
 took minutes to rebuild and torture's take milliseconds. Torture needs a shape with big shards.
 
 Nor could any find the growth of memory that ba31c75 limits: their catalogs are small, and the long rounds do not watch memory.
 
 ## Copies, lost majorities, system clocks and a store that lies
 
-Added by a tester who did not write the ownership records. `docs/guarantees.md` says what the faults do.
+Added by a tester who did not write the ownership records. `docs/reference/guarantees.md` says what the faults do.
 
 ### The choices
 

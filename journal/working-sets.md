@@ -4,7 +4,7 @@
 
 A VM that resumes on a cold host waits for the store at each page fault, one after another. With 20 ms to
 the store and nothing fetched ahead, the guest of `make bench-vm` gave its first answer after 6.1 s and finished
-a command after 17 s. From local files those take 0.13 and 1.1 s. [docs/resume.md](../docs/resume.md)
+a command after 17 s. From local files those take 0.13 and 1.1 s. [docs/internals/resume.md](../docs/internals/resume.md)
 says what we built. This is why.
 
 **All times here come from a machine that other work was loading**, with load averages of 60 to 800 on 32 cores, and

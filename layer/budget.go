@@ -9,7 +9,7 @@ import (
 
 // DefaultIndexBudget is the most memory that Open spends on the indexes of one
 // chain. Whoever made the layers may be hostile, and two bytes of an index can
-// decode to 24. docs/layer-format.md says which chains fit.
+// decode to 24. docs/reference/layer-format.md says which chains fit.
 const DefaultIndexBudget = 768 << 20
 
 // ErrIndexTooLarge means that the indexes of a chain do not fit in their budget.

@@ -1,5 +1,5 @@
 // Package layer is the format of layers that hold files, such as a VM's
-// memory, disk and state. docs/layer-format.md describes it byte by byte.
+// memory, disk and state. docs/reference/layer-format.md describes it byte by byte.
 //
 // A Builder makes a layer. Open merges a chain of them into Images, any range of
 // which can be read and verified alone.

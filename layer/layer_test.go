@@ -282,7 +282,7 @@ func TestBadInputsAreRefused(t *testing.T) {
 	}
 }
 
-// The example in docs/layer-format.md, which every later version must read.
+// The example in docs/reference/layer-format.md, which every later version must read.
 func TestVersion2StaysReadable(t *testing.T) {
 	var s stack
 	s.add("files2:jTEDhlxYC8Xf5WOG-Ae71QAAADoAAAAB", must(hex.DecodeString(

@@ -294,7 +294,7 @@ func TestOldBackupsArePruned(t *testing.T) {
 	}
 }
 
-// This follows docs/security.md.
+// This follows docs/how-to/security.md.
 func TestFromHTTPToTLS(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 2, time.Hour))

@@ -115,14 +115,14 @@ func cliExitCodes(w *world) {
 	w.wantText(w.cli(2, "topology", "--cluster", filepath.Join(w.TempDir(), "none")), "tidemark up")
 	w.wantText(w.cli(7, "topology", "--node", "http://127.0.0.1:1", "--timeout", "1s"), "connection refused")
 
-	guide, err := os.ReadFile("../docs/cli.md")
+	guide, err := os.ReadFile("../docs/reference/cli.md")
 	w.check(err)
 	w.wantText(string(guide), w.cli(0, "help", "exit-codes"))
 }
 
 // guides runs the shell blocks of each guide as one script.
 func guides(w *world) {
-	for _, guide := range []string{"../docs/api.md", "../docs/cli.md", "../docs/files.md", "../docs/tenants.md"} {
+	for _, guide := range []string{"../docs/how-to/api.md", "../docs/reference/cli.md", "../docs/how-to/files.md", "../docs/how-to/tenants.md"} {
 		text, err := os.ReadFile(guide)
 		w.check(err)
 		script := ""

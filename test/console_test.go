@@ -79,7 +79,7 @@ func (w *world) browse(url, credential string) tab {
 	return tab{w, page.MustNavigate(url)}
 }
 
-// homeWithCertificates imports the cluster's authority and a credential, as docs/security.md tells a user to.
+// homeWithCertificates imports the cluster's authority and a credential, as docs/how-to/security.md tells a user to.
 func (w *world) homeWithCertificates(credential string) string {
 	home := w.TempDir()
 	dir := filepath.Join(home, ".pki/nssdb")

@@ -394,7 +394,7 @@ func keysWithTheBucketDown(w *world) {
 	w.restart(bucket)
 }
 
-// This follows the runbook in docs/encryption.md, and then restores a backup from before it.
+// This follows the runbook in docs/how-to/encryption.md, and then restores a backup from before it.
 func rotateUnderLoad(w *world) {
 	first := map[string][]byte{"disk": noise(block)}
 	old := w.pushFile(files.PushOptions{}, "disk", first["disk"])

@@ -215,7 +215,7 @@ func metricsOfAlerts(w *world) {
 		m = w.metrics()
 		return m["tidemark_oldest_garbage_seconds"] > 0.3 && m["tidemark_collector_paused"] == 1 && m["tidemark_shard_leading"] == 3 && m["tidemark_replica_ready"] == 9
 	})
-	for _, path := range []string{"../deploy/alerts.yml", "../docs/monitoring.md"} {
+	for _, path := range []string{"../deploy/alerts.yml", "../docs/how-to/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		w.check(err)
 		for _, name := range regexp.MustCompile(`tidemark_\w+`).FindAllString(string(text), -1) {

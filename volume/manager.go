@@ -1,5 +1,5 @@
 // Package volume makes the files of a snapshot readable on demand and writable,
-// and publishes their state as new snapshots. docs/volumes.md says what it promises.
+// and publishes their state as new snapshots. docs/internals/volumes.md says what it promises.
 //
 // A Volume is a held chain of layers below a writable overlay. A Manager keeps a
 // host's volumes in one directory, from which the next Manager adopts them however

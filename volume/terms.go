@@ -12,7 +12,7 @@ import (
 )
 
 // Where hosts need grants, a volume's right to write is in the terms of its holds, and each
-// new hold inherits them from the base's (docs/grants.md). A new grant makes a hold of its
+// new hold inherits them from the base's (docs/how-to/grants.md). A new grant makes a hold of its
 // own, the extension. The next checkpoint cites that first, and so moves the volume to its terms.
 
 // Extend gives the volume the terms of a new grant, from its next checkpoint on. The grant

@@ -3,7 +3,7 @@
 
     python3 checkpoint.py http://127.0.0.1:7401 http://127.0.0.1:7402 http://127.0.0.1:7403
 
-The rules that it follows are in docs/api.md. Its layers are plain bytes, not
+The rules that it follows are in docs/how-to/api.md. Its layers are plain bytes, not
 the format of `tidemark push`.
 """
 import hashlib, http.client, itertools, json, os, sys, time, uuid

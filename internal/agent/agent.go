@@ -1,5 +1,5 @@
 // Package agent is a host's one daemon. It is the host's holder, serves its volumes
-// as files, and answers the calls of api/agent.proto. docs/agent.md is its guide.
+// as files, and answers the calls of api/agent.proto. docs/how-to/agent.md is its guide.
 //
 // Two processes make up an agent: a supervisor, and the server that Serve runs. The
 // server has no orderly shutdown to speak of. It leaves on disk whatever the next one

@@ -1,5 +1,5 @@
 // Package backup copies the catalog to the bucket, and loads it into a new cluster.
-// docs/operations.md says what a restore can lose.
+// docs/how-to/operations.md says what a restore can lose.
 //
 // Among the repository's own objects, a backup is:
 //

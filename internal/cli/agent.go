@@ -34,7 +34,7 @@ volume as a directory under --mount. It needs root and /dev/fuse.
 
 Volumes and the VMs on them outlive the agent's processes. SIGHUP replaces the server
 with the program that is now on disk. After SIGINT or SIGTERM, the agent stops as soon
-as no process uses the mount. docs/agent.md is the guide.`,
+as no process uses the mount. docs/how-to/agent.md is the guide.`,
 	Example: `  tidemark agent --mount /mnt/tidemark --state /var/lib/tidemark-agent &
   export TIDEMARK_AGENT=/var/lib/tidemark-agent/agent.sock
   tidemark volume open vm1 python:latest`,

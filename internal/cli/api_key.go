@@ -21,7 +21,7 @@ func init() {
 but no hold ends. Those that the key took itself end when its holders are fenced.
 
 The ID root-1 stands for every key that was made under the first root key, and so on.
-That is for when a root key has leaked; see docs/encryption.md.`),
+That is for when a root key has leaked; see docs/how-to/encryption.md.`),
 	)
 }
 
@@ -32,7 +32,7 @@ func apiKeyCreate() *cobra.Command {
 		Short: "Make an API key, and print its secret",
 		Long: `Create needs an admin. The secret is printed only this once. Its bearer puts it in
 TIDEMARK_API_KEY. A namespace that may be written may be read too, and one that ends
-in * stands for all that begin with the rest. docs/grants.md says more.`,
+in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 		Example: `  tidemark api-key create ada --write ml --read templates
   tidemark api-key create scheduler --write '*' --sign-grants`,
 		Args: cobra.ExactArgs(1),

@@ -34,7 +34,7 @@ func init() {
 		Short: "Hand the repository to a new cluster, which starts from a backup",
 		Long: `Restore is for a catalog whose disks are all lost. Give it the configuration of a
 node of the new cluster, and then start that cluster with empty directories.
-Read docs/operations.md first.
+Read docs/how-to/operations.md first.
 
 It refuses a bucket whose cluster is running. Unless that was stopped cleanly, it
 takes 12 seconds to make sure.`,
@@ -50,7 +50,7 @@ takes 12 seconds to make sure.`,
 		}
 		// A restore ends the old cluster for good, so the new one must be able to start.
 		if _, err := keyring.Inspect(ctx, layers, c.MasterKey); err != nil {
-			return fmt.Errorf("opening the keyring: %w; see docs/encryption.md", err)
+			return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 		}
 		shards, err := backup.Verify(ctx, layers, args[0])
 		if err != nil {

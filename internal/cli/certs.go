@@ -25,7 +25,7 @@ func certsInit() *cobra.Command {
 		Use:   "init",
 		Short: "Make the authority that signs a cluster's credentials",
 		Long: `Init makes a new authority. Whoever can read its directory can make any credential.
-No node needs it, so keep it off them. docs/security.md has the whole procedure.`,
+No node needs it, so keep it off them. docs/how-to/security.md has the whole procedure.`,
 		Example: "  tidemark certs init --dir certs",
 		Args:    cobra.NoArgs,
 	}

@@ -35,7 +35,7 @@ These apply to every command that has the flag:
   TIDEMARK_NO_ENCRYPTION   --no-encryption
 
 Each key of a node's configuration has one too, such as TIDEMARK_SERVE_STORE_BUCKET,
-which wins over the file. docs/configuration.md has the details.`,
+which wins over the file. docs/reference/configuration.md has the details.`,
 	})
 }
 

@@ -31,7 +31,7 @@ func grantSign() *cobra.Command {
 		Long: `Sign uses the key in TIDEMARK_API_KEY, and needs no cluster. With --snapshot the host may
 pin that snapshot, and without it start a new chain. With --namespace it may publish
 there, until --valid has passed. The host must use the grant within the cluster's token
-window, and only once. docs/grants.md has the rules.`,
+window, and only once. docs/how-to/grants.md has the rules.`,
 		Example: `  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT --namespace ml --label sandbox=42
   tidemark grant sign --host vm-17 --snapshot $SNAPSHOT      # only for reading`,
 		Args: cobra.NoArgs,

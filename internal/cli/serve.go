@@ -17,7 +17,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:     "serve --config FILE",
 		Short:   "Run one node of a cluster",
-		Long:    "Run one node until it gets SIGINT or SIGTERM. docs/configuration.md describes the file.",
+		Long:    "Run one node until it gets SIGINT or SIGTERM. docs/reference/configuration.md describes the file.",
 		Example: "  tidemark serve --config /etc/tidemark/node.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -122,7 +122,7 @@ func adviceForSilentShard(status *api.GetStatusResponse, id int) string {
 	case status.Copies == 0: // the engine keeps no replicas on the nodes
 		return effect + "; " + wait + "check that the nodes reach PostgreSQL's primary"
 	case len(silent) > 0:
-		return effect + "; start or reconnect " + strings.Join(silent, " and ") + `, and if they are gone for good, follow "A majority is lost" in docs/operations.md`
+		return effect + "; start or reconnect " + strings.Join(silent, " and ") + `, and if they are gone for good, follow "A majority is lost" in docs/how-to/operations.md`
 	}
 	return effect + "; " + wait + "see what its replicas wait for, above, and check that the nodes reach each other"
 }

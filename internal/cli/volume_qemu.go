@@ -20,7 +20,7 @@ through which checkpoints reach the VM, and for its saved state. If the volume h
 state, the VM boots.
 
 Describe the machine with the same arguments each time, but leave out -m. The volume's
-memory file sets the size. docs/qemu.md is the guide.`,
+memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		Example: `  DIR=$(tidemark volume open vm1 python:latest)
   tidemark volume qemu vm1 -- qemu-system-x86_64 -M microvm -nodefaults -nographic \
     -kernel vmlinux -drive id=disk,if=none,format=raw,file=$DIR/disk -device virtio-blk-device,drive=disk`,

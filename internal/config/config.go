@@ -210,7 +210,7 @@ func (n Node) Save(path string) error { return encode(path, n) }
 func decode(path string, into any) error {
 	meta, err := toml.DecodeFile(path, into)
 	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
-		return fmt.Errorf("%s: no such key; docs/configuration.md lists them", unknown[0])
+		return fmt.Errorf("%s: no such key; docs/reference/configuration.md lists them", unknown[0])
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func (n Node) CheckExposure() error {
 		return fmt.Errorf("listen: %w", err)
 	}
 	if !address.IP.IsLoopback() {
-		return fmt.Errorf("credential: the node has none and would listen on %s, where anybody could delete everything; give it one (docs/security.md), or pass --insecure", n.Listen)
+		return fmt.Errorf("credential: the node has none and would listen on %s, where anybody could delete everything; give it one (docs/how-to/security.md), or pass --insecure", n.Listen)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ const EnvironmentPrefix = "TIDEMARK_SERVE_"
 // serveFlags have variables with the same prefix, which the command reads itself.
 var serveFlags = []string{"CONFIG", "JSON", "INSECURE"}
 
-var errNoSuchSetting = errors.New("no such setting; docs/configuration.md lists them")
+var errNoSuchSetting = errors.New("no such setting; docs/reference/configuration.md lists them")
 
 // variablesIn returns the names, without the prefix, and the values of a node's variables.
 func variablesIn(environment []string) map[string]string {

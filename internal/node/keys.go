@@ -30,10 +30,10 @@ func (n *node) openKeyring(ctx context.Context) error {
 // node gives a layer's key to whoever asks, so its operator has chosen to keep no secrets.
 func (n *node) reportNoMasterKey() {
 	const what = "the node has no master key, so whoever can read the bucket can read every snapshot and forge API keys"
-	n.log.Warn(what + "; see docs/encryption.md")
+	n.log.Warn(what + "; see docs/how-to/encryption.md")
 	if n.credential != nil {
 		n.health.Set("no_master_key", health.Problem{
-			Kind: "no_master_key", What: what, Advice: "Give the cluster a master key, as docs/encryption.md describes.",
+			Kind: "no_master_key", What: what, Advice: "Give the cluster a master key, as docs/how-to/encryption.md describes.",
 		})
 	}
 }

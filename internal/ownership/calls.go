@@ -45,7 +45,7 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 // problem returns what an operator should know, or nil. One false answer of the
 // store is not worth mentioning, and neither is the wait after a cold start.
 func (o *Owner) problem(state api.OwnershipState, wait schema.Wait) *api.Problem {
-	const takeOver = "run tidemark force-start, which takes the bucket over (docs/operations.md, \"Another history owns the bucket\")"
+	const takeOver = "run tidemark force-start, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	switch {
 	case state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN:

@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// The limits on a request. docs/api.md repeats them.
+// The limits on a request. docs/how-to/api.md repeats them.
 const (
 	maxKind      = 64
 	maxName      = 255 // of a host, a boot, a namespace or a label

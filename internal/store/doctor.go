@@ -169,7 +169,7 @@ func (e *examination) lists(ctx context.Context) error {
 func (e *examination) unversioned(ctx context.Context) error {
 	err := e.CheckVersioning(ctx)
 	if errors.Is(err, ErrVersioned) {
-		return advise(err, "docs/stores.md says what to do")
+		return advise(err, "docs/how-to/stores.md says what to do")
 	}
 	return adviseIfDenied(err, "allow s3:GetBucketVersioning")
 }
@@ -204,13 +204,13 @@ func (e *examination) harmless(ctx context.Context, c config.Store) error {
 	_, overwritten := hosts.core.PutObject(ctx, e.bucket, e.prefix+e.key, bytes.NewReader(nil), 0, "", "", minio.PutObjectOptions{DisableContentSha256: true})
 	for verb, err := range map[string]error{"overwrite": overwritten, "delete": hosts.core.RemoveObject(ctx, e.bucket, e.prefix+e.key, minio.RemoveObjectOptions{})} {
 		if err == nil {
-			return fmt.Errorf("their key could %s an object; apply the policy in docs/security.md", verb)
+			return fmt.Errorf("their key could %s an object; apply the policy in docs/how-to/security.md", verb)
 		} else if code(err) != minio.AccessDenied {
 			return fmt.Errorf("trying to %s with their key: %w", verb, err)
 		}
 	}
 	if hosts.Delete(ctx, []string{e.key})[0] == nil {
-		return errors.New("their key could delete in a batch; apply the policy in docs/security.md")
+		return errors.New("their key could delete in a batch; apply the policy in docs/how-to/security.md")
 	}
 	return nil
 }

@@ -302,9 +302,9 @@ func (m *monitor) report() {
 	m.problem("bucket_marker_missing", m.unmarked.after(timeout),
 		"Look for a lifecycle rule that expires objects, and remove it before it takes layers. Then run tidemark doctor --restore-marker, and tidemark fsck.")
 	m.problem("bucket_versioned", versioned,
-		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/stores.md).")
+		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/how-to/stores.md).")
 	m.problem("bucket_ignores_conditions", unfit,
-		"Nothing is deleted meanwhile, and uploads will stop. Undo the change to the store, or to a proxy before it (docs/stores.md).")
+		"Nothing is deleted meanwhile, and uploads will stop. Undo the change to the store, or to a proxy before it (docs/how-to/stores.md).")
 	m.problem("bucket_full", m.ballast.full.err(),
 		"Uploads and backups are refused until the ballast is back, with room beside it. Delete snapshots, or raise the quota; if deletion stands still too, raise it.")
 }

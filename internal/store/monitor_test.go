@@ -336,7 +336,7 @@ func TestAKnownBucketThatSeemsEmptyDoesNotStopANode(t *testing.T) {
 	})
 }
 
-// The numbers are those of the request bill in docs/stores.md.
+// The numbers are those of the request bill in docs/how-to/stores.md.
 func TestWhatAnIdleNodeAsksOfABucket(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, _ *testNode) {
 		b.with(func() {

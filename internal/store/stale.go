@@ -72,7 +72,7 @@ func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registr
 		problems.Set(kind, health.Problem{
 			Kind:   kind,
 			What:   errBucketIsCopy.Error(),
-			Advice: "This node stores, seals and deletes nothing. Give it the same buckets as the other nodes (docs/stores.md, \"A bucket is a copy\").",
+			Advice: "This node stores, seals and deletes nothing. Give it the same buckets as the other nodes (docs/how-to/stores.md, \"A bucket is a copy\").",
 		})
 	}
 }

@@ -186,7 +186,7 @@ func (m *machine) spoilCache() {
 	})
 }
 
-// breakAgent makes each fault of docs/agent.md in turn, but for the reboot.
+// breakAgent makes each fault of docs/how-to/agent.md in turn, but for the reboot.
 func (m *machine) breakAgent(stream uint64) {
 	random := rand.New(rand.NewPCG(*seed, stream))
 	faults := []struct {

@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-// This client was written from docs/api.md, and shares no code with the SDK.
+// This client was written from docs/how-to/api.md, and shares no code with the SDK.
 
 type fields = map[string]any
 

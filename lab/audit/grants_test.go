@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Grants are signed, and keys checked, as docs/grants.md and docs/encryption.md describe.
+// Grants are signed, and keys checked, as docs/how-to/grants.md and docs/how-to/encryption.md describe.
 
 var b64 = base64.RawURLEncoding
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// These rules check "What a forced start can lose", in docs/operations.md.
+// These rules check "What a forced start can lose", in docs/how-to/operations.md.
 //
 // A "loss" event lists the forced shards. What they acknowledged before its Start
 // is in the log that survives, and what they acknowledge after its End is new.

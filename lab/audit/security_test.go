@@ -35,7 +35,7 @@ const (
 	webhookSecret = "the-orchestrators-token"
 )
 
-// TestTrespass tries what docs/security.md forbids.
+// TestTrespass tries what docs/how-to/security.md forbids.
 func TestTrespass(t *testing.T) {
 	a := &audit{}
 	a.start(t, local.Options{Engine: *engine, Secure: true, Configure: func(_ int, c *config.Node) {

@@ -35,7 +35,7 @@ func (o options) runCluster(ctx context.Context, system string) (summary, error)
 		}
 	}
 	shape := local.Options{Binary: o.tidemark, Dir: dir, Engine: system, Stores: o.stores, Shards: o.shards,
-		Configure: func(_ int, c *config.Node) { // as docs/workload.md asks
+		Configure: func(_ int, c *config.Node) { // as docs/evidence/workload.md asks
 			c.Testing.Filler, c.Collector.TokenWindow, c.Collector.MarkRest = true, worker.Standard().TokenWindow, 0
 			c.CacheMiB = 4096 // so that the rows fit, as they do in PostgreSQL's buffers
 		}}

@@ -1,6 +1,6 @@
 // Package bench measures a cluster under the standard workload. It loads a
 // catalog, starts worker processes, sets their pace and judges their reports.
-// docs/workload.md describes the method.
+// docs/evidence/workload.md describes the method.
 package bench
 
 import (

@@ -359,7 +359,7 @@ func heads(c *cluster) (layers []ids.Layer) {
 }
 
 // protects reports whether an owner's chain must keep a layer from a deleter. The
-// exceptions are those of docs/guarantees.md: what a takeover has cut off, and a link
+// exceptions are those of docs/reference/guarantees.md: what a takeover has cut off, and a link
 // that another history of the parent's shard has granted. A chain that crosses
 // several shards is judged at each of its links' holds.
 func (r *referee) protects(owner *cluster, chain []ids.Layer, deleter *cluster, id ids.Layer) bool {

@@ -24,7 +24,7 @@ func tortureCommand() *cobra.Command {
 		Short: "Break a cluster under load, and check every promise",
 		Long: `Torture starts a cluster behind proxies, plays hosts and users against it, and
 makes seeded, overlapping faults. Then it heals the cluster, audits it, and checks
-the record of all calls against docs/guarantees.md. DIR gets the record, the logs
+the record of all calls against docs/reference/guarantees.md. DIR gets the record, the logs
 and a report. The exit code is 1 if a promise was broken, or if the run did not
 finish its audit or made none of its faults.
 

@@ -1,4 +1,4 @@
-// Package torture tests the promises of docs/guarantees.md: it puts real
+// Package torture tests the promises of docs/reference/guarantees.md: it puts real
 // processes under load, breaks them, records everything that their clients see,
 // and has the record judged.
 //

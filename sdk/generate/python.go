@@ -92,7 +92,7 @@ func pythonServices(c *contract) string {
 func pythonErrors() string {
 	var s source
 	s.line("# %s", notice)
-	s.line(`"""An exception for each reason that a node or an agent gives. docs/api.md explains them."""`)
+	s.line(`"""An exception for each reason that a node or an agent gives. docs/how-to/api.md explains them."""`)
 	s.line("\nfrom ._failure import TidemarkError")
 	for _, reason := range api.Reasons() {
 		var class string

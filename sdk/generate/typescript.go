@@ -12,7 +12,7 @@ import (
 func typescriptMessages(c *contract) string {
 	var s source
 	s.line("// %s", notice)
-	s.line("\n/** Why a node or an agent refused a call. docs/api.md explains each. */")
+	s.line("\n/** Why a node or an agent refused a call. docs/how-to/api.md explains each. */")
 	s.line("export type Reason =")
 	for _, reason := range api.Reasons() {
 		s.line("  | %q", string(reason))

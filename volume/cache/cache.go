@@ -1,5 +1,5 @@
 // Package cache reads the files of held chains on demand, through one bounded
-// cache for the whole host. docs/cache.md describes it.
+// cache for the whole host. docs/internals/cache.md describes it.
 //
 //	c, err := cache.Open("/var/cache/tidemark", cache.Options{})
 //	hold, err := host.Pin(ctx, id)

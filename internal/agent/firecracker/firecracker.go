@@ -2,7 +2,7 @@
 // itself writes its state and its dirty pages into the volume's files.
 //
 // This package was written from Firecracker's source, and is tested against a
-// stand-in. docs/firecracker.md says what was never run.
+// stand-in. docs/how-to/firecracker.md says what was never run.
 package firecracker
 
 import (

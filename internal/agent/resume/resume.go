@@ -1,6 +1,6 @@
 // Package resume gets a VM's memory to the host before the VM asks for it. Without
 // that, each page fault of a cold resume would wait for the store, one after another.
-// docs/resume.md describes it for operators, and journal/working-sets.md says why it works this way.
+// docs/internals/resume.md describes it for operators, and journal/working-sets.md says why it works this way.
 //
 // Nothing here is needed for a right answer. Every byte that it pushes is read and
 // verified through the mapped file's own chain, and a fault never waits for it.

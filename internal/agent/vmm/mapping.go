@@ -1,6 +1,6 @@
 // Package vmm takes the memory and the device state of a running VM into a
 // checkpoint of its volume, and checks that a snapshot fits where it is resumed.
-// docs/qemu.md describes it for users, and journal/qemu-checkpoints.md says why it works this way.
+// docs/how-to/qemu.md describes it for users, and journal/qemu-checkpoints.md says why it works this way.
 package vmm
 
 import (

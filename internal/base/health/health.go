@@ -12,7 +12,7 @@ import (
 // A Problem is something that an operator should know about.
 type Problem struct {
 	// Kind names the class of the problem in snake case, such as "bucket_full".
-	// It becomes the label of a metric, and docs/monitoring.md lists every kind.
+	// It becomes the label of a metric, and docs/how-to/monitoring.md lists every kind.
 	Kind string
 	// What says what is wrong, and Advice what to do about it.
 	What, Advice string

@@ -1,6 +1,6 @@
 // Package postgres is the engine for operators who already run PostgreSQL. The
 // database keeps and replicates the rows; nodes keep only a cache, and hold
-// leases that say which of them should arbitrate each shard. docs/postgres.md
+// leases that say which of them should arbitrate each shard. docs/how-to/postgres.md
 // says what the database and its failover must guarantee.
 package postgres
 

@@ -100,5 +100,5 @@ func (a *audit) trouble() error {
 	if len(a.differs) == 0 {
 		return nil
 	}
-	return fmt.Errorf("this node's rows differ from those on %v; see docs/replication.md", slices.Sorted(maps.Keys(a.differs)))
+	return fmt.Errorf("this node's rows differ from those on %v; see docs/internals/replication.md", slices.Sorted(maps.Keys(a.differs)))
 }

@@ -1,5 +1,5 @@
 // Package raft is the built-in engine: each shard is a group of etcd's Raft, with its
-// rows in Pebble. Package cluster makes the decisions, and docs/replication.md explains them.
+// rows in Pebble. Package cluster makes the decisions, and docs/internals/replication.md explains them.
 //
 // A node's replicas share one write-ahead log, one timer, and the connections to each other
 // node. Each has a directory to itself, so it can fail, wait at the start gate and be

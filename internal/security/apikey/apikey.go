@@ -1,5 +1,5 @@
 // Package apikey makes and reads API keys, and the grants that are signed with
-// them. docs/grants.md has the format, and api/testdata/grants.json has examples.
+// them. docs/how-to/grants.md has the format, and api/testdata/grants.json has examples.
 //
 // A key is its claims and their MAC under a root key of the cluster. A grant is
 // signed with that MAC, and carries the key's claims but not the MAC. So a node

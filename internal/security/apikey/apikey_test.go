@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// vectors were made by a separate program, from the description in docs/grants.md.
+// vectors were made by a separate program, from the description in docs/how-to/grants.md.
 type vectors struct {
 	Root    string `json:"root_key_hex"`
 	KeyJSON string `json:"key_json"`

@@ -172,7 +172,7 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 		case Fatal(err) || errors.Is(err, errDamaged):
 			problems.Set(kind, health.Problem{
 				Kind: kind, What: err.Error(),
-				Advice: "This node runs on its own copy of the root keys. Keep its directory and every master key, and see docs/encryption.md.",
+				Advice: "This node runs on its own copy of the root keys. Keep its directory and every master key, and see docs/how-to/encryption.md.",
 			})
 		default: // the bucket's and the disk's failures are reported by their own monitors
 			c.Log.Debug("the keyring could not be refreshed", "error", err)

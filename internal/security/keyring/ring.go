@@ -3,7 +3,7 @@
 // Root keys are numbered from 1, and none is ever changed or removed. They are
 // stored in the first bucket before they are used, and each node has a copy on its
 // disk, so that it can start while the bucket is down. Both copies are wrapped by a
-// master key, which is a file on the nodes. docs/encryption.md describes it all.
+// master key, which is a file on the nodes. docs/how-to/encryption.md describes it all.
 package keyring
 
 import (

@@ -1,5 +1,5 @@
 // Package auth decides who may do what. The first node that a call reaches
-// decides, and nodes believe each other. docs/security.md has the rules in words.
+// decides, and nodes believe each other. docs/how-to/security.md has the rules in words.
 package auth
 
 import (

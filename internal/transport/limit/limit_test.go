@@ -115,7 +115,7 @@ func TestStrangersAndRevokedCallersAreHungUpOn(t *testing.T) {
 
 func TestAFleetFitsUnderTheServicesLimit(t *testing.T) {
 	l := NewListener(nil)
-	l.descriptors = func() int { return 65536 } // the least that docs/security.md asks for
+	l.descriptors = func() int { return 65536 } // the least that docs/how-to/security.md asks for
 	if _, known := l.room(); known < 20_000+6_000 {
 		t.Errorf("there is room for %d", known)
 	}

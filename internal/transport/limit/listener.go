@@ -1,6 +1,6 @@
 // Package limit bounds what callers can take from a node: its connections, and
 // the memory of their calls in progress. When there is too little of either,
-// the caller who has most goes without. docs/security.md lists the limits.
+// the caller who has most goes without. docs/how-to/security.md lists the limits.
 package limit
 
 import (

@@ -1,5 +1,5 @@
 // Package checker judges the record of a torture run against the promises in
-// docs/guarantees.md. It knows the API's contract and nothing of the catalog,
+// docs/reference/guarantees.md. It knows the API's contract and nothing of the catalog,
 // and imports no part of the product.
 //
 // It reads the record once and keeps a few facts about each request, layer,
@@ -20,7 +20,7 @@ import (
 // A Rule is one thing that the checker demands. It starts with its promise.
 type Rule string
 
-// The rules. docs/guarantees.md explains each.
+// The rules. docs/reference/guarantees.md explains each.
 const (
 	Saved        Rule = "P1 saved"
 	WholeChain   Rule = "P1 whole chain"

@@ -15,7 +15,7 @@ import (
 )
 
 // This file loses a majority's disks, and plays the operator of "A majority is
-// lost" in docs/operations.md. Every node must have a replica of every shard.
+// lost" in docs/how-to/operations.md. Every node must have a replica of every shard.
 
 // LoseMajority lets a majority work on without the other nodes, and then empties its
 // disks. It calls stopUsers at that moment. It returns once the shards have recovered.

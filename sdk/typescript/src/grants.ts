@@ -1,4 +1,4 @@
-// Signs grants. docs/grants.md has the format.
+// Signs grants. docs/how-to/grants.md has the format.
 
 import { createHmac } from "node:crypto";
 

@@ -1,6 +1,6 @@
 // Code generated from api/ by `make generate`. DO NOT EDIT.
 
-/** Why a node or an agent refused a call. docs/api.md explains each. */
+/** Why a node or an agent refused a call. docs/how-to/api.md explains each. */
 export type Reason =
   | "already_exists"
   | "chain_too_deep"
@@ -419,7 +419,7 @@ export interface Layer {
 /** What a layer is, fixed before its bytes are uploaded. */
 export interface LayerSpec {
   /** "memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
-   * and a check of its key; see docs/encryption.md. */
+   * and a check of its key; see docs/how-to/encryption.md. */
   kind: string;
   /** of the stored bytes */
   size: number;
@@ -574,7 +574,7 @@ export interface OpenVolumeRequest {
   vmm: string;
   /** open it even if it does not fit */
   force: boolean;
-  /** Where hosts need grants, give one of these two; see docs/grants.md.
+  /** Where hosts need grants, give one of these two; see docs/how-to/grants.md.
    * it names the snapshot, so `snapshot` may be left out */
   grant: string;
   /** An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest. */
@@ -624,7 +624,7 @@ export interface PinRequest {
   packUrls: boolean;
   /** likewise; unless it sends transfers, the node may send packed_chain in place of chain */
   packed: boolean;
-  /** A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+  /** A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
    * identity, and a retry needs neither. A grant names this request's token and snapshot. */
   grant: string;
   /** Up to three live holds of the caller's, which together have the layers that the request names.
@@ -692,7 +692,7 @@ export interface PrepareQemuResponse {
   state: string;
 }
 
-/** Something that an operator should know about. docs/monitoring.md lists the kinds. */
+/** Something that an operator should know about. docs/how-to/monitoring.md lists the kinds. */
 export interface Problem {
   kind: string;
   what: string;
@@ -899,7 +899,7 @@ export interface Snapshot {
   publishedBy?: Actor;
 }
 
-/** What a host may do on the strength of a hold. They come from a grant; see docs/grants.md. */
+/** What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md. */
 export interface Terms {
   /** the ID of the API key that signed the grant */
   key: string;

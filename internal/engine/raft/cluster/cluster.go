@@ -1,7 +1,7 @@
 // Package cluster makes the decisions about replicas: when one may start,
 // where they live and which of them leads. Each is a function of a View, with
 // no I/O and no clock. Package gossip supplies the views, and
-// docs/replication.md explains the rules.
+// docs/internals/replication.md explains the rules.
 package cluster
 
 import (

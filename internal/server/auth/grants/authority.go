@@ -50,7 +50,7 @@ func (c *Checker) authority(ctx context.Context, catalog Catalog, caller *api.Ca
 		a.kind = byScope
 		return a, a.reachesLayer(ctx, cited, layer)
 	case len(cited) == 0 && c.Required:
-		return a, notGranted("a host needs a grant from its scheduler, or must cite a live hold that one made; see docs/grants.md")
+		return a, notGranted("a host needs a grant from its scheduler, or must cite a live hold that one made; see docs/how-to/grants.md")
 	case len(cited) == 0:
 		return a, nil
 	}

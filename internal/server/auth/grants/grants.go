@@ -1,6 +1,6 @@
 // Package grants decides which layers and snapshots a host or a user may reach.
 // A host's right comes from a grant or from the live holds that it cites, and a
-// user's from the scope of its key and the holds that it cites. docs/grants.md
+// user's from the scope of its key and the holds that it cites. docs/how-to/grants.md
 // has the rules in words.
 //
 // It runs outside the arbiter's order, and only reads. Package auth has already

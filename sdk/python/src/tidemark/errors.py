@@ -1,5 +1,5 @@
 # Code generated from api/ by `make generate`. DO NOT EDIT.
-"""An exception for each reason that a node or an agent gives. docs/api.md explains them."""
+"""An exception for each reason that a node or an agent gives. docs/how-to/api.md explains them."""
 
 from ._failure import TidemarkError
 

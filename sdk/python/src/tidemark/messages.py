@@ -451,7 +451,7 @@ class LayerSpec:
     """What a layer is, fixed before its bytes are uploaded."""
     kind: str = ""
     """"memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
-    and a check of its key; see docs/encryption.md."""
+    and a check of its key; see docs/how-to/encryption.md."""
     size: int = 0
     """of the stored bytes"""
     sha256: str = ""
@@ -629,7 +629,7 @@ class OpenVolumeRequest:
     force: bool = False
     """open it even if it does not fit"""
     grant: str = ""
-    """Where hosts need grants, give one of these two; see docs/grants.md.
+    """Where hosts need grants, give one of these two; see docs/how-to/grants.md.
     it names the snapshot, so `snapshot` may be left out"""
     fork_of: str = ""
     """An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest."""
@@ -683,7 +683,7 @@ class PinRequest:
     packed: bool = False
     """likewise; unless it sends transfers, the node may send packed_chain in place of chain"""
     grant: str = ""
-    """A host needs a grant, or cites holds; see docs/grants.md. Neither is part of the request's
+    """A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
     identity, and a retry needs neither. A grant names this request's token and snapshot."""
     cited_holds: list[str] = field(default_factory=list)
     """Up to three live holds of the caller's, which together have the layers that the request names.
@@ -757,7 +757,7 @@ class PrepareQemuResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class Problem:
-    """Something that an operator should know about. docs/monitoring.md lists the kinds."""
+    """Something that an operator should know about. docs/how-to/monitoring.md lists the kinds."""
     kind: str = ""
     what: str = ""
     advice: str = ""
@@ -993,7 +993,7 @@ class Snapshot:
 
 @dataclass(frozen=True, kw_only=True)
 class Terms:
-    """What a host may do on the strength of a hold. They come from a grant; see docs/grants.md."""
+    """What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md."""
     key: str = ""
     """the ID of the API key that signed the grant"""
     token: str = ""

@@ -45,7 +45,7 @@ func (p *Peers) recall() error {
 		return nil
 	}
 	if m.Self.URL == strings.Replace(p.opts.Self.URL, "https://", "http://", 1) && m.Self.URL != p.opts.Self.URL {
-		return fmt.Errorf("url: this node was founded as %s, and a URL is a node's name; keep its dir, put the config back, and follow \"From http to TLS\" in docs/security.md", m.Self.URL)
+		return fmt.Errorf("url: this node was founded as %s, and a URL is a node's name; keep its dir, put the config back, and follow \"From http to TLS\" in docs/how-to/security.md", m.Self.URL)
 	}
 	if m.Self.URL != p.opts.Self.URL || m.Self.Repository != p.opts.Self.Repository {
 		return fmt.Errorf("%s belongs to the node %s of repository %s; use that url and bucket, or an empty dir",
