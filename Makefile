@@ -38,6 +38,12 @@ bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoint
 	go build -o bin/benchvm ./lab/benchvm
 	bin/benchvm $(ARGS)
 
+.PHONY: guest test-tutorial
+guest: system-packages .tools/vm/disk ## Install QEMU, and build a small Debian guest in .tools/vm
+
+test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (needs what demo-vm needs)
+	go test -count=1 -v -run WholeTutorial ./test/docs -vm
+
 .tools/vm/disk: $(wildcard lab/guest/image/*) | system-packages
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
 	lab/guest/image/build.sh $(@D)
