@@ -48,6 +48,19 @@ test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (need
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
 	lab/guest/image/build.sh $(@D)
 
+# These packages start clusters or take many seconds, so only `make test` runs them.
+SLOW := client examples/.* lab/(audit|bench|benchvm|model|sim|torture|tidemark-lab).* test test/sdk volume volume/cache \
+	internal/(agent|agent/vmm|cli|hosts|local|node|store|store/localstore|tenancy/retention|transport/mux) \
+	internal/engine/(postgres|raft|raft/cluster)
+
+.PHONY: quick
+quick: ## Run gofmt, the fast unit tests, the scripted races, a short simulation, and the checks of links and imports (under a minute)
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go build ./...
+	go test -short $$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./... | grep -Ev $(foreach package,$(SLOW),-e '/tidemark/$(package)$$'))
+	go test ./lab/sim -run Schedules -schedules 200
+	go test -count=1 ./test -run TestImports
+
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. The
 # torture tests run five clusters, too many for the race detector on two cores. Many
 # packages start clusters, and if all ran at once their disks could not finish an election.

@@ -17,7 +17,7 @@ as many cores as the nodes.
 | **Frames on an upgraded HTTP/1.1 connection** | `internal/transport/mux`. The same messages and the same door. A client that is refused makes plain calls. |
 
 With the copies of ancestors ([key-layout.md](key-layout.md)), which landed beside it, capacity on one
-32-core machine with 3 million layers went from 5,245, 6,440 and 5,563 a second (`baseline`) to 9,307,
+32-core machine with 3 million layers went from 5,245, 6,440 and 5,563 a second (294d02c) to 9,307,
 6,472 and 8,768 (a1d94dc). The generator's CPU for a reference fell from about 950 µs to 520 µs. The two
 changes were not timed apart.
 

@@ -1,0 +1,143 @@
+# The journal
+
+Each entry tells the story of one design decision: the problem, the options that were tried with their numbers, the choice, and what failed.
+Entries describe the system as it was when they were written. For what is true now, read [the documents](../docs/README.md).
+
+**Older entries use older names.** Packages have moved since, and many words have been replaced. [The table at the end](#older-names) translates them.
+
+## Deleting safely
+
+- [Two-phase deletion](two-phase-deletion.md)
+- [Tokens and tombstones](tokens-and-tombstones.md)
+- [Deleting needs proof](deleting-needs-proof.md)
+- [What the models showed about "deleting needs proof"](modelling-ownership.md)
+- [The wait after a cold start, while leaders move](waiting-while-leaders-move.md)
+- [A collector that keeps up](collector-pace.md)
+
+## The catalog
+
+- [The key layout](key-layout.md)
+- [Sharding](sharding.md)
+- [When to forward a child](forwarding.md)
+- [Names, labels and times](names.md)
+- [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
+- [Explaining the catalog without slowing it](seeing.md)
+
+## Recovery
+
+- [Backup and restore](backup.md)
+- [Forced starts](forced-start.md)
+- [Cold starts, and a majority of lost disks](cold-starts.md)
+- [Mistakes of an operator that lost data](operators-mistakes.md)
+- [Volumes after a restore, and after a reboot](volumes-after-a-restore.md)
+- [Keeping one outage from becoming another](outages.md)
+
+## Replication
+
+- [The engine](engine.md)
+- [Staying with Dragonboat, and how many replicas](raft-library.md)
+- [PostgreSQL as the second engine](postgres.md)
+- [The start gate](start-gate.md)
+- [Restarting beside a dead node](restart-marks.md)
+- [What a review and real power cuts found in the new log](lost-write-ahead-log.md)
+- [The stall when a machine dies](failover.md)
+- [Noticing a dead leader, and stopping without a stall](failure-detector.md)
+- [Machines that are slow, and not dead](slow-machines.md)
+- [A leader that cannot do its job](unfit-leaders.md)
+- [Rebuilds that take long](rebuilds.md)
+- [Draining nodes, and zones](draining.md)
+
+## The catalog's speed
+
+- [What a reference costs, and one hot snapshot](cost-of-a-call.md)
+- [One hot shard](hot-shard.md)
+- [The arbiter never waits for the disk](cold-rows.md)
+- [The disk, on one machine](log-sync.md)
+- [Young rows stay in memory](write-back.md)
+- [Compaction, and what else a node spends its time on](compaction.md)
+- [When a node collects its heap](garbage-collection.md)
+- [Many calls on one connection](trunk.md)
+- [A few connections for each host](connections.md)
+- [Clients that have only the .proto](stock-clients.md)
+
+## Layers and stores
+
+- [The layer format](layer-format.md)
+- [The layer format, version 2](layer-format-2.md)
+- [Pushing noise](push-speed.md)
+- [Multipart uploads](multipart.md)
+- [A big layer is several plain objects](plain-objects.md)
+- [The local store](local-store.md)
+- [Checking a bucket, and watching it](watching-the-bucket.md)
+- [Emptying a full bucket](full-bucket.md)
+- [Temporary credentials for the bucket](sessions.md)
+
+## Volumes and VMs
+
+- [Lazy restore](lazy-restore.md)
+- [The host's cache](host-cache.md)
+- [The overlay: sparse files and a map, in generations](overlay.md)
+- [Checkpoints of a volume, through crashes and merges](checkpoints.md)
+- [When to merge, and what](merge-policy.md)
+- [Working sets: a list of pages, and no copy of them](working-sets.md)
+- [Checkpointing a stock QEMU](qemu-checkpoints.md)
+- [Should the kernel cache a volume's disks?](disks-through-fuse.md)
+- [VMs must outlive the agent](surviving-the-agent.md)
+
+## Hosts and SDKs
+
+- [A killed process is not a fenced host](holds-on-hosts.md)
+- [The token journal](token-journal.md)
+- [Heartbeats, suspects and the fence agent](heartbeats.md)
+- [Reading without the shard](renewing-urls.md)
+- [Retries, failover and abandoned requests in the SDK](sdk-retries.md)
+- [SDKs for Python and TypeScript](three-sdks.md)
+
+## Security and tenants
+
+- [Credentials](security.md)
+- [API keys and grants](grants.md)
+- [Where the keys of layers live](encryption-keys.md)
+- [Hostile callers](hostile-callers.md)
+- [What one stolen host and one tenant's key could do](stealing-from-a-tenant.md)
+- [Guarding against empty variables, hostile layers and our own tools](untrusted-input-and-tools.md)
+- [Fair admission](fair-admission.md)
+- [Usage and quotas](quotas.md)
+- [Retention inside the cluster](retention.md)
+- [Letting tenants into the console](console-for-tenants.md)
+
+## Testing and measuring
+
+- [The simulation](simulation.md)
+- [The torture test](torture.md)
+- [Earlier runs of the torture test](torture-runs.md)
+- [The grid of faults on one machine](grid-of-faults.md)
+- [How the benchmark measures](benchmark-method.md)
+- [Documents that a newcomer can use](documents.md)
+
+## Older names
+
+| An older entry says | It is now called |
+|---|---|
+| settle (a shard); mend; remind | recover; repair; resync |
+| gleaner | orphan-hold sweeper |
+| walk (of the bucket) | bucket scan |
+| stray | orphan object |
+| filler | synthetic row |
+| spread (of object keys); tip | hash prefix; leaf |
+| ticket, stamp, redeem (of a name) | intent, prepare, commit |
+| keepers (of a layer) | references |
+| muster; vouch; charter | poll of all voters; quorum confirmation; bootstrap configuration |
+| keeper; steward; heir; duty (in the Raft engine) | replica supervisor; leader controller; transfer target; node state |
+| pulse; strain; fuse (in the Raft engine) | heartbeat; throttle; breaker |
+| trunk | multiplexed connection, in `internal/transport/mux` |
+| door; screen | admission control; validation |
+| chore; bell | background task; notifier |
+| rest; patience | interval; timeout |
+| memo; ledger (the SDK's file) | cache; `internal/base/kvfile` |
+| `tidemark bench`, `tidemark torture` | `tidemark-lab bench`, `tidemark-lab torture` |
+| `internal/bench`, `internal/torture`, `internal/sim`, `test/audit`, `test/mutants`, `model` | the folders of the same names in `lab/` |
+| `peers` | `lab/baselines` |
+| `internal/access`, `internal/insight` | `internal/server/auth`, `internal/server/status` |
+| `internal/watch`, `internal/settle`, `internal/cluster` | `internal/hosts`, `internal/recoverer`, `internal/engine/raft/cluster` |
+| the baseline | the commit 294d02c |
