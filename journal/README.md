@@ -106,8 +106,9 @@ Entries describe the system as it was when they were written. For what is true n
 - [Retention inside the cluster](retention.md)
 - [Letting tenants into the console](console-for-tenants.md)
 
-## Testing and measuring
+## Testing, measuring and the repository
 
+- [The product, the lab, and the field's words](product-and-lab.md)
 - [The simulation](simulation.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)

@@ -18,7 +18,7 @@ sentences were so compressed that they made sense only to somebody who knew the 
 
 ## What failed
 
-The first version of the guest's loop called `sleep`, which Debian's static BusyBox did not find without `/proc` or its links. The kernel panicked, and the checkpoint and the resume
+The first version of the guest's loop called `sleep`, which the guest's shell did not find. The kernel panicked, and the checkpoint and the resume
 then both succeeded, on a dead VM. So the test does not trust exit codes alone: it requires the second VM's count to go on from the first one's.
 
 ## What is left

@@ -36,7 +36,7 @@ These came from reading Dragonboat's source. The alternatives were not measured.
   A marker file and a supervisor would work, but a `kill -9` at the wrong moment would look like damage,
   and every shard on the node would pay. Nearly all those panics go through a logger, so ours halts the
   goroutine and has the replica reopened. The logger is global; it finds the replica by profiling labels,
-  which goroutines inherit. (That was [replaced](raft-library.md#the-fuse).) A halted goroutine is leaked. A bare panic still ends the process.
+  which goroutines inherit. (That was [replaced](raft-library.md).) A halted goroutine is leaked. A bare panic still ends the process.
 - **Pebble has no log, and `Sync` does nothing.** Dragonboat holds up applies during `Sync`. We flush
   where it records the snapshot instead, which runs beside them.
 - **Rows travel ahead of an empty snapshot.** Dragonboat's own way writes the whole shard to a file,

@@ -19,7 +19,7 @@ type vectors struct {
 
 func load(t testing.TB) (vectors, *Key, *Verifier) {
 	t.Helper()
-	text, err := os.ReadFile("../../api/testdata/grants.json")
+	text, err := os.ReadFile("../../../api/testdata/grants.json")
 	if err != nil {
 		t.Fatal(err)
 	}
