@@ -17,6 +17,11 @@ import (
 const (
 	// preferredNodes is enough that nothing is relayed in a small cluster.
 	preferredNodes = 10
+	// In a larger one most calls are relayed anyway, so fewer do, down to fewestPreferred.
+	fewestPreferred = 3
+	// Other nodes are tried only when all preferred ones have been silent for this long. A
+	// host or a network that is merely slow would get slower still by opening more connections.
+	lookFurtherAfter = time.Second
 	// A leader for which there are busyCalls in a second is called directly for busyFor.
 	// Only a few thousand hosts can be that busy with one node.
 	busyCalls = 50
@@ -72,7 +77,10 @@ func (r *Router) setNodes(urls []string) {
 	}
 }
 
-func (r *Router) preferred() []*node { return r.nodes[:min(preferredNodes, len(r.nodes))] }
+func (r *Router) preferred() []*node {
+	count := max(fewestPreferred, preferredNodes*preferredNodes/len(r.nodes))
+	return r.nodes[:min(count, len(r.nodes))]
+}
 
 // choose returns the node for a call. Its shard's leader may be unknown, and
 // failed is the node of its last try, if any.
@@ -110,6 +118,12 @@ func (r *Router) other(start int, avoid *node, now time.Time) *node {
 			return n
 		}
 		r.probeIfDown(n, now)
+	}
+	if len(preferred) < len(r.nodes) {
+		latest := slices.MaxFunc(preferred, func(a, b *node) int { return a.heard.Compare(b.heard) })
+		if now.Sub(latest.heard) < lookFurtherAfter {
+			return latest
+		}
 	}
 	var best *node
 	start = rand.N(len(r.nodes))

@@ -54,7 +54,7 @@ func (r *Router) watch() {
 	stalled, waited := r.inspect(now)
 	if stalled != nil && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
 		r.refreshed = now
-		r.probe(r.other(rand.N(preferredNodes), stalled, now), now)
+		r.probe(r.other(rand.N(len(r.preferred())), stalled, now), now)
 		r.closeIdle(now)
 	}
 	r.watching = r.waiting.Len() > 0
