@@ -212,7 +212,8 @@ func pages[T any](fetch func(token string) ([]*T, string, error)) iter.Seq2[*T, 
 					return
 				}
 			}
-			if token = next; token == "" {
+			token = next
+			if token == "" {
 				return
 			}
 		}

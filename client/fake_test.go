@@ -108,7 +108,8 @@ func (f *fake) listen(t *testing.T, node int, serve http.Handler) *httptest.Serv
 		}
 		f.mu.Lock()
 		f.seen[name] = append(f.seen[name], node)
-		fault, leader := f.fault, f.leader
+		fault := f.fault
+		leader := f.leader
 		f.mu.Unlock()
 		if node >= 0 && node != leader && name != "GetTopology" {
 			w.Header().Set(api.LeaderHeader, f.nodes[leader].URL)
@@ -211,7 +212,8 @@ func (f *fake) AddLayers(_ context.Context, req *api.AddLayersRequest) (*api.Add
 	specs := map[string]*api.LayerSpec{}
 	var keys []string
 	for _, spec := range req.Layers {
-		specs[spec.Kind], keys = spec, append(keys, spec.Kind)
+		specs[spec.Kind] = spec
+		keys = append(keys, spec.Kind)
 	}
 	hold, layers := f.grant(req.Token, req.Presign, specs, keys...)
 	return &api.AddLayersResponse{Hold: hold, Layers: layers}, nil

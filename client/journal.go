@@ -140,12 +140,14 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 	j.recovering.Lock()
 	defer j.recovering.Unlock()
 	tokens := slices.Sorted(maps.Keys(j.inherited))
-	found, failures := make([]*Kept, len(tokens)), make([]error, len(tokens))
+	found := make([]*Kept, len(tokens))
+	failures := make([]error, len(tokens))
 	var group errgroup.Group
 	group.SetLimit(64)
 	for i, token := range tokens {
 		n := &note{j: j, token: token}
-		if failures[i] = json.Unmarshal(j.inherited[token], &n.entry); failures[i] == nil {
+		failures[i] = json.Unmarshal(j.inherited[token], &n.entry)
+		if failures[i] == nil {
 			if j.takenOver {
 				n.entry.Journal = j.file.ID()
 			}
@@ -313,7 +315,8 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 		kept.Hold = c.newHold(n, req, resp)
 		return kept, &kept.Hold.held, err
 	}
-	req, publish := &api.AddLayersRequest{}, &api.PublishRequest{}
+	req := &api.AddLayersRequest{}
+	publish := &api.PublishRequest{}
 	if err := errors.Join(proto.Unmarshal(n.entry.AddLayers, req), proto.Unmarshal(n.entry.Publish, publish)); err != nil {
 		return nil, nil, err
 	}

@@ -63,7 +63,8 @@ func following[T any](ctx context.Context, c *Client, snapshot string, cited []s
 		} else if id == tried {
 			return result, err // what was not found is something else
 		}
-		if result, err = call(id); !errors.Is(err, api.SnapshotDeleted) && !errors.Is(err, api.NotFound) {
+		result, err = call(id)
+		if !errors.Is(err, api.SnapshotDeleted) && !errors.Is(err, api.NotFound) {
 			return result, err
 		}
 		tried = id

@@ -61,7 +61,8 @@ func SplitAbove(ctx context.Context, kind string, data io.ReaderAt, size, partSi
 	if err := group.Wait(); err != nil {
 		return Source{}, err
 	}
-	spec, whole := &api.LayerSpec{Kind: kind, Size: size}, sums[0]
+	spec := &api.LayerSpec{Kind: kind, Size: size}
+	whole := sums[0]
 	if len(sums) > 1 {
 		spec.PartSize, whole = partSize, parts.Join(sums)
 		for _, sum := range sums {

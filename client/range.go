@@ -59,7 +59,8 @@ func (s *span) try(ctx context.Context, store *http.Client, t *api.Transfer) err
 	if err == nil {
 		var n int
 		n, err = io.ReadFull(resp.Body, s.rest)
-		s.rest, s.offset = s.rest[n:], s.offset+int64(n)
+		s.rest = s.rest[n:]
+		s.offset = s.offset + int64(n)
 	}
 	if err != nil {
 		return again{err}

@@ -118,7 +118,8 @@ func (c *Client) owe() bool {
 func (c *Client) paid() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owed--; c.owed == 0 && c.closing {
+	c.owed--
+	if c.owed == 0 && c.closing {
 		close(c.resolved)
 	}
 }

@@ -69,7 +69,8 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 			if stale != nil && !firstMiss && !waiting {
 				return err.error
 			}
-			stale, missed = t, missed || firstMiss
+			stale = t
+			missed = missed || firstMiss
 		case again:
 			if ctx.Err() == context.Canceled { // the store is not to blame
 				return fmt.Errorf("%w: the transfer was stopped (%w)", api.Unavailable, ctx.Err())
@@ -154,7 +155,8 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 		return err
 	}
 	source := &watchedSource{data: data}
-	if req.ContentLength = length; length > 0 {
+	req.ContentLength = length
+	if length > 0 {
 		req.Body = io.NopCloser(moving{source.section(offset, length), stalled})
 	}
 	resp, err := store.Do(req)

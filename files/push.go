@@ -199,7 +199,8 @@ func (j *job) openAll(files []File) (inputs []layer.Input, unchanged func() erro
 		if err != nil {
 			return nil, nil, err
 		}
-		opened, before = append(opened, file), append(before, info)
+		opened = append(opened, file)
+		before = append(before, info)
 		inputs = append(inputs, layer.Input{Name: f.Name, Size: info.Size(), Data: file, Extents: extents, Whole: !f.Diff})
 	}
 	return inputs, func() error {
@@ -224,7 +225,8 @@ func extentsOf(file *os.File, size int64, diff bool) (extents []layer.Extent, er
 		if err != nil {
 			return nil, err
 		}
-		from, to := layer.RoundDown(start), min(size, layer.RoundUp(end))
+		from := layer.RoundDown(start)
+		to := min(size, layer.RoundUp(end))
 		if start == size {
 			from = size
 		}
@@ -244,7 +246,8 @@ func extentsOf(file *os.File, size int64, diff bool) (extents []layer.Extent, er
 
 // nextData returns the next range that is not a hole, or an empty one at size.
 func nextData(file *os.File, at, size int64) (start, end int64, err error) {
-	if start, err = file.Seek(at, unix.SEEK_DATA); err == nil {
+	start, err = file.Seek(at, unix.SEEK_DATA)
+	if err == nil {
 		end, err = file.Seek(start, unix.SEEK_HOLE)
 	}
 	if errors.Is(err, unix.ENXIO) {

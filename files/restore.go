@@ -123,7 +123,8 @@ func synced(file *os.File, write func() error) error {
 	for {
 		select {
 		case err := <-written:
-			if err = cmp.Or(err, failed); err != nil {
+			err = cmp.Or(err, failed)
+			if err != nil {
 				return err
 			}
 			return file.Sync()

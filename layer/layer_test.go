@@ -130,7 +130,8 @@ func scribble(r *rand.Rand, data []byte) (extents []Extent) {
 		default:
 			rand.NewChaCha8([32]byte{byte(r.Int()), byte(at >> 12)}).Read(run)
 		}
-		extents, at = append(extents, e), at+len(run)
+		extents = append(extents, e)
+		at = at + len(run)
 	}
 	return extents
 }
@@ -155,7 +156,9 @@ func TestAChainReadsAsItsModel(t *testing.T) {
 			case 0:
 				in = all(model, nil)
 			case 1, 2:
-				in.Base, in.Whole, in.Extents = nil, false, extents
+				in.Base = nil
+				in.Whole = false
+				in.Extents = extents
 			}
 			s.push(t, in, Input{Name: fmt.Sprint("other", depth%2)})
 			from := r.IntN(size + 1)
@@ -216,7 +219,8 @@ func flipEveryByte(t *testing.T, s stack) {
 	data := bytes.Repeat([]byte("tide"), BlockSize)
 	s.push(t, all(data, nil))
 	s.push(t, Input{Name: "g", Size: BlockSize, Data: bytes.NewReader(noise(BlockSize)), Extents: []Extent{{Length: BlockSize}}})
-	want, scratch := map[string][]byte{"f": data, "g": noise(BlockSize)}, must(os.CreateTemp(t.TempDir(), ""))
+	want := map[string][]byte{"f": data, "g": noise(BlockSize)}
+	scratch := must(os.CreateTemp(t.TempDir(), ""))
 	defer scratch.Close()
 	use := func() error {
 		chain, err := OpenWith(t.Context(), &s, OpenOptions{Key: s.key})

@@ -51,7 +51,9 @@ func TestMeasureChunkSizes(t *testing.T) {
 		t.Skip("it only prints, and needs -guest")
 	}
 	load := func(name string) []byte { return must(os.ReadFile(filepath.Join(*guestDir, name))) }
-	memory, before, disk := load("memory"), load("memory.before"), load("disk")
+	memory := load("memory")
+	before := load("memory.before")
+	disk := load("disk")
 	var everyPage, written []int64
 	for at := int64(0); at < int64(len(memory)); at += BlockSize {
 		everyPage = append(everyPage, at)

@@ -121,7 +121,8 @@ func TestIdenticalBlocksAreStoredOnce(t *testing.T) {
 
 func TestAMergeKeepsOnlyWhatIsVisibleAndNew(t *testing.T) {
 	const size = 64 * BlockSize
-	first, second := noise(size), noise(size + 1)[:size]
+	first := noise(size)
+	second := noise(size + 1)[:size]
 	var s stack
 	s.push(t, all(first, nil))
 	s.push(t, all(second, s.image(t)))

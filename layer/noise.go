@@ -27,8 +27,10 @@ func evenlySpread(blocks []byte) bool {
 	var bytes, pairs, equal int
 	for piece := range slices.Chunk(blocks, BlockSize/4) {
 		for _, b := range piece[len(piece)/2:][:16] {
-			pairs, equal = pairs+bytes, equal+seen[b]
-			bytes, seen[b] = bytes+1, seen[b]+1
+			pairs = pairs + bytes
+			equal = equal + seen[b]
+			bytes = bytes + 1
+			seen[b] = seen[b] + 1
 		}
 	}
 	return equal*len(seen) <= pairs+pairs/10

@@ -21,7 +21,8 @@ import (
 // is called. No try may succeed, however soon after the node's start it comes.
 func pester(w *world, node *local.Process, revoked *bearer) (stop func()) {
 	service := api.NewRepositoryServiceClient(revoked.http, node.URL)
-	done, refused := make(chan struct{}), make(chan struct{})
+	done := make(chan struct{})
+	refused := make(chan struct{})
 	refuse := sync.OnceFunc(func() { close(refused) })
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -88,7 +89,8 @@ func TestCredentialsThroughFaults(t *testing.T) {
 	stopLoad()
 
 	// With the store down, a node remembers what it knew, and serves.
-	node, store := w.cluster.Nodes()[2], w.cluster.Stores()[0]
+	node := w.cluster.Nodes()[2]
+	store := w.cluster.Stores()[0]
 	store.Kill()
 	node.Kill()
 	stop := pester(w, node, revoked)

@@ -32,7 +32,8 @@ import (
 // startSecureCluster starts that of a fleet with one tenant. grants_test.go has one whose hosts need grants.
 func startSecureCluster(t *testing.T, shards int) *local.Cluster {
 	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Secure: true, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB, c.Testing.Filler = 32, true
+		c.CacheMiB = 32
+		c.Testing.Filler = true
 		c.Access.Grants = false
 	}})
 }
@@ -80,7 +81,8 @@ func (w *world) ask(over *http.Client, method, url, body string, header ...strin
 		return !strings.Contains(text, "has yet to read") && !strings.Contains(text, "whose holder") && !strings.Contains(text, "has no leader")
 	})
 	var answer struct{ Code api.Reason }
-	if _ = json.Unmarshal([]byte(text), &answer); answer.Code == api.Unauthenticated || answer.Code == api.PermissionDenied {
+	_ = json.Unmarshal([]byte(text), &answer)
+	if answer.Code == api.Unauthenticated || answer.Code == api.PermissionDenied {
 		refused = answer.Code
 	}
 	return refused, text
@@ -217,7 +219,8 @@ func everyCall(c *cast) {
 }
 
 func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
-	service, key := method.Parent(), method.Parent().Name()
+	service := method.Parent()
+	key := method.Parent().Name()
 	request := map[string]any{}
 	if key == "RepositoryService" || key == "TenantService" || method.Name() == "GetCaller" {
 		key = method.Name()
@@ -280,7 +283,9 @@ func onMux[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, e
 func everyMuxCall(c *cast) {
 	for i, caller := range []string{"other-host", "other-user", "host", "user", "admin", "node"} {
 		c.furnish()
-		t, f, w := c.muxTo(c.cluster.Nodes()[i%3], c.callers[caller]), c.fields, c.world
+		t := c.muxTo(c.cluster.Nodes()[i%3], c.callers[caller])
+		f := c.fields
+		w := c.world
 		for name, got := range map[protoreflect.Name]api.Reason{
 			"Pin":            onMux(w, t.Pin, &api.PinRequest{Holder: f["holder"]}),
 			"AddLayers":      onMux(w, t.AddLayers, &api.AddLayersRequest{Holder: f["holder"]}),
@@ -303,7 +308,8 @@ func everyMuxCall(c *cast) {
 }
 
 func everyPage(c *cast) {
-	node, anyRole := c.cluster.Nodes()[0].URL, mayCall["GetTopology"]
+	node := c.cluster.Nodes()[0].URL
+	anyRole := mayCall["GetTopology"]
 	for page, allowed := range map[string]string{
 		"GET /metrics": anyRole, "GET /trunk": anyRole, "POST /metrics": "admin", "POST /healthz": "admin",
 		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "POST /": "admin", "GET /unheard-of": "admin",
@@ -338,7 +344,8 @@ func everyPage(c *cast) {
 // trespass tries what the matrix cannot: a request that is only half the caller's own.
 func trespass(c *cast) {
 	c.furnish()
-	theirs, node := c.publish("", 1), c.cluster.Nodes()[1].URL
+	theirs := c.publish("", 1)
+	node := c.cluster.Nodes()[1].URL
 	for _, t := range []struct{ caller, call, body string }{
 		{"user", "SetName", `{"name": "team/app:1", "snapshot": "` + theirs.Id + `"}`},
 		{"user", "SetName", `{"name": "team:1", "snapshot": "` + c.fields["snapshot"] + `"}`},
@@ -371,12 +378,14 @@ func trespass(c *cast) {
 
 func outliving(c *cast) {
 	c.furnish()
-	release, nodes := &api.ReleaseRequest{Hold: c.fields["hold"]}, c.cluster.Nodes()
+	release := &api.ReleaseRequest{Hold: c.fields["hold"]}
+	nodes := c.cluster.Nodes()
 	doomed := c.issue(certs.Order{Role: certs.Host, Name: "a"})
 	var muxConns []*mux.Client
 	for _, node := range nodes {
 		t := c.muxTo(node, doomed.http)
-		if muxConns = append(muxConns, t); onMux(c.world, t.Release, release) != "" {
+		muxConns = append(muxConns, t)
+		if onMux(c.world, t.Release, release) != "" {
 			c.Fatal("the credential was refused before it was revoked")
 		}
 	}
@@ -396,7 +405,8 @@ func outliving(c *cast) {
 
 func secureCLI(c *cast) {
 	dir := c.TempDir()
-	path, file := filepath.Join(dir, "host.pem"), filepath.Join(dir, "disk")
+	path := filepath.Join(dir, "host.pem")
+	file := filepath.Join(dir, "disk")
 	id := c.cli(0, "certs", "issue", "host", "builder", "--dir", c.cluster.Authority(), "--out", path)
 	c.cli(1, "certs", "issue", "host", "builder", "--dir", c.cluster.Authority(), "--out", path)
 	c.cli(1, "certs", "init", "--dir", c.cluster.Authority())
@@ -464,7 +474,10 @@ func TestOpenNodeMustBeAskedFor(t *testing.T) {
 		{url: "https://192.0.2.1:7401", credential: "admin", want: "certs issue node 192.0.2.1"},
 	} {
 		settings := config.Default()
-		settings.URL, settings.Listen, settings.Dir, settings.Credential = c.url, c.listen, "data", c.credential
+		settings.URL = c.url
+		settings.Listen = c.listen
+		settings.Dir = "data"
+		settings.Credential = c.credential
 		settings.Stores = []config.Store{{URL: "http://127.0.0.1:1", Bucket: "none", AccessKey: "none", SecretKey: "none"}}
 		check(t, settings.Save(filepath.Join(dir, "tidemark.toml")))
 		binary := localtest.Binary(t)
@@ -472,7 +485,8 @@ func TestOpenNodeMustBeAskedFor(t *testing.T) {
 		cmd := exec.CommandContext(ctx, binary, strings.Fields("serve "+c.flag)...)
 		cmd.Dir = dir
 		out, err := cmd.CombinedOutput()
-		if cancel(); err == nil || !strings.Contains(string(out), c.want) {
+		cancel()
+		if err == nil || !strings.Contains(string(out), c.want) {
 			t.Errorf("%+v: got %v: %s", c, err, out)
 		}
 	}

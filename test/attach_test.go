@@ -62,11 +62,13 @@ func pushDisk(w *world) *attached {
 func (a *attached) start(flags ...string) *attached {
 	// Unlike a.command, it may live as long as the test.
 	a.cmd = exec.CommandContext(a.ctx, localtest.Binary(a), append([]string{"attach", a.snapshot, "--cache-mib=0"}, flags...)...)
-	a.cmd.Env, a.cmd.Stderr = a.command("").Env, &a.stderr
+	a.cmd.Env = a.command("").Env
+	a.cmd.Stderr = &a.stderr
 	a.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, err := a.cmd.StdoutPipe()
 	a.check(errors.Join(err, a.cmd.Start()))
-	if a.uri, err = bufio.NewReader(out).ReadString('\n'); err != nil {
+	a.uri, err = bufio.NewReader(out).ReadString('\n')
+	if err != nil {
 		a.ends(0)
 	}
 	a.uri = strings.TrimSpace(a.uri)

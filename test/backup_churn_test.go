@@ -54,7 +54,9 @@ func (c *crowd) work(ctx context.Context) {
 		if errors.Join(err, draft.Release(ctx)) == nil {
 			c.mu.Lock()
 			s := saved{snapshot, draft.Layers()}
-			c.made, c.live, c.byID[s.Id] = c.made+1, append(c.live, s), s
+			c.made = c.made + 1
+			c.live = append(c.live, s)
+			c.byID[s.Id] = s
 			c.mu.Unlock()
 		}
 	}

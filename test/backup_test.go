@@ -30,7 +30,8 @@ func (w *world) backUp(shard uint32) error {
 func (w *world) publishOn(shard int, parent string) (s saved) {
 	w.Helper()
 	eventually(w, "a snapshot lands on the shard", func() bool {
-		if s = w.publish(parent, 2); shardOf(s.Id) != shard {
+		s = w.publish(parent, 2)
+		if shardOf(s.Id) != shard {
 			w.delete(s)
 		}
 		return shardOf(s.Id) == shard
@@ -157,7 +158,8 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	// No later host may pass for the newcomer.
 	old := s.host
 	other := s.register("other", "first")
-	if s.host = s.register(t.Name(), "first"); other.ID() == s.newcomer.ID() {
+	s.host = s.register(t.Name(), "first")
+	if other.ID() == s.newcomer.ID() {
 		t.Fatal("two hosts have the same ID")
 	}
 	for _, host := range []*client.Host{old, s.newcomer} {
@@ -208,9 +210,11 @@ func TestRestoreOnPostgres(t *testing.T) {
 func TestScheduledBackupsAndASecondRestore(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB, c.BackupEvery = 32, 2*time.Second
+		c.CacheMiB = 32
+		c.BackupEvery = 2 * time.Second
 	}}))
-	node, kept := w.cluster.Nodes()[0], w.publishOnEveryShard()
+	node := w.cluster.Nodes()[0]
+	kept := w.publishOnEveryShard()
 	list := func() []string { return strings.Fields(w.cli(0, "backup", "list", "--config", node.Config)) }
 	id := w.cli(0, "backup", "take")
 	eventually(w, "the schedule has taken a later one", func() bool { return slices.Max(list()) > id })
@@ -255,9 +259,12 @@ func (w *world) reconfigure(node *local.Process, change func(*config.Node)) {
 func TestOldBackupsArePruned(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB, c.BackupEvery, c.BackupKeep = 32, time.Second, 2
+		c.CacheMiB = 32
+		c.BackupEvery = time.Second
+		c.BackupKeep = 2
 	}}))
-	node, kept := w.cluster.Nodes()[0], w.publishOnEveryShard()
+	node := w.cluster.Nodes()[0]
+	kept := w.publishOnEveryShard()
 	list := func() []string { return strings.Fields(w.cli(0, "backup", "list", "--config", node.Config)) }
 	outlive := func(id string) {
 		eventually(w, "three later backups are there", func() bool { return slices.Index(list(), id) < len(list())-3 })
@@ -284,7 +291,10 @@ func TestOldBackupsArePruned(t *testing.T) {
 
 	// A new shard needs that one, and the newest is whole.
 	node.Stop()
-	w.reconfigure(node, func(c *config.Node) { c.Shards, c.BackupKeep = 3, 0 })
+	w.reconfigure(node, func(c *config.Node) {
+		c.Shards = 3
+		c.BackupKeep = 0
+	})
 	w.restart(node)
 	w.restoreFrom(slices.Max(list()))
 	w.cli(0, "fsck")
@@ -298,7 +308,10 @@ func TestOldBackupsArePruned(t *testing.T) {
 func TestFromHTTPToTLS(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 2, time.Hour))
-	node, kept, held, dir := w.cluster.Nodes()[0], w.publishOnEveryShard(), w.publish("", 1), t.TempDir()
+	node := w.cluster.Nodes()[0]
+	kept := w.publishOnEveryShard()
+	held := w.publish("", 1)
+	dir := t.TempDir()
 	hold := w.pin(held.Id)
 	w.delete(held)
 	id := w.cli(0, "backup", "take")
@@ -307,9 +320,12 @@ func TestFromHTTPToTLS(t *testing.T) {
 	w.cli(0, "certs", "init", "--dir", dir)
 	w.cli(0, "certs", "issue", "node", "127.0.0.1", "--dir", dir)
 	w.cli(0, "certs", "issue", "admin", "root", "--dir", dir)
-	url, admin := "https://"+node.Listen, filepath.Join(dir, "admin-root.pem")
+	url := "https://" + node.Listen
+	admin := filepath.Join(dir, "admin-root.pem")
 	w.reconfigure(node, func(c *config.Node) {
-		c.URL, c.Founders, c.Credential = url, []string{url}, filepath.Join(dir, "node-127.0.0.1.pem")
+		c.URL = url
+		c.Founders = []string{url}
+		c.Credential = filepath.Join(dir, "node-127.0.0.1.pem")
 	})
 	w.wantText(w.cli(1, "serve", "--config", node.Config), "From http to TLS")
 

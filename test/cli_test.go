@@ -66,7 +66,8 @@ func (w *world) wantText(text string, parts ...string) {
 
 func cliSession(w *world) {
 	dir := w.TempDir()
-	in, out := filepath.Join(dir, "in"), filepath.Join(dir, "out")
+	in := filepath.Join(dir, "in")
+	out := filepath.Join(dir, "out")
 	w.check(os.WriteFile(in, []byte("some bytes"), 0o600))
 	w.expect(w.cli(0, "register", w.Name(), "first") == w.host.ID(), "another holder")
 

@@ -21,7 +21,8 @@ func orphans(w *world) {
 	})
 	w.check(err)
 	data := []byte("late")
-	live, dead := w.add("", client.Bytes("disk", data)), w.add("", client.Bytes("disk", data))
+	live := w.add("", client.Bytes("disk", data))
+	dead := w.add("", client.Bytes("disk", data))
 	late := dead.Layers()[0]
 	w.check(dead.Release(w.ctx))
 	w.waitUntilGone(late)
@@ -78,7 +79,8 @@ func pauseAndDryRun(w *world) {
 
 func fsckFindsALoss(w *world) {
 	victim := w.publish("", 2)
-	shard, lost := shardOf(victim.Id), victim.layers[0]
+	shard := shardOf(victim.Id)
+	lost := victim.layers[0]
 	garbage := w.publish(victim.Head, 1)
 	w.cli(0, "fsck")
 	w.check(os.Remove(objectPath(w.store, lost.Key)))
@@ -103,14 +105,16 @@ func fsckFindsALoss(w *world) {
 }
 
 func storeOutage(w *world) {
-	kept, garbage := w.publish("", 1), w.publish("", 3)
+	kept := w.publish("", 1)
+	garbage := w.publish("", 3)
 	uploaded := w.add(kept.Head, randomLayers(1)...)
 	w.check(uploaded.Upload(w.ctx))
 	store := w.cluster.Stores()[0]
 	store.Kill()
 
 	// What needs only the catalog goes on, and the rest can be retried.
-	hold, pending := w.pin(kept.Id), w.add(kept.Head, randomLayers(1)...)
+	hold := w.pin(kept.Id)
+	pending := w.add(kept.Head, randomLayers(1)...)
 	w.delete(garbage)
 	w.wantError(readAll(w.within(time.Second), hold), api.Unavailable)
 	w.wantError(pending.Upload(w.within(time.Second)), api.Unavailable)

@@ -178,7 +178,9 @@ func TestConsole(t *testing.T) {
 	page.waitFor("#suspects", "None")
 
 	template := w.save("", 8192, 2048)
-	sibling, orphan, app := w.save(template.Head, 512), w.save(template.Head, 3072, 1024), w.save(template.Head, 256, 128)
+	sibling := w.save(template.Head, 512)
+	orphan := w.save(template.Head, 3072, 1024)
+	app := w.save(template.Head, 256, 128)
 	w.save(sibling.Head, 96)
 	w.save(sibling.Head, 640)
 	w.cli(0, "name", "set", "app:latest", app.Id)

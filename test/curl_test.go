@@ -146,7 +146,8 @@ func wantLeavesFirst(t *testing.T, store clusterfile.Store, chain []replyLayer, 
 		check(t, err)
 	}
 	release()
-	began, deadline := time.Now(), time.After(30*time.Second)
+	began := time.Now()
+	deadline := time.After(30 * time.Second)
 	for len(left) > 0 {
 		select {
 		case event := <-watcher.Events:
@@ -169,7 +170,9 @@ func TestDeepChainWithCurlAlone(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	file, stop := up(t, dir, "--port", "0")
-	a, b, c := file.Nodes[0].URL, file.Nodes[1].URL, file.Nodes[2].URL
+	a := file.Nodes[0].URL
+	b := file.Nodes[1].URL
+	c := file.Nodes[2].URL
 	holder := curlCall(t, a, "RegisterHost", object{"host": "curl", "bootId": "1"}, "").Holder
 	add, added := curlUpload(t, a, holder)
 	publish := object{"token": token(), "holder": holder, "head": added.Hold.Layer}

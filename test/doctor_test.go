@@ -30,7 +30,8 @@ func (w *world) hostsKey() config.Store {
 	settings, err := config.LoadLocalStore(w.cluster.Stores()[0].Config)
 	w.check(err)
 	key := w.store.Store
-	key.AccessKey, key.SecretKey = settings.HostAccessKey, settings.HostSecretKey
+	key.AccessKey = settings.HostAccessKey
+	key.SecretKey = settings.HostSecretKey
 	return key
 }
 
@@ -75,7 +76,8 @@ func doctor(w *world) {
 // doctorFindsFlaws puts a proxy before the store that makes it fall short in one way.
 func doctorFindsFlaws(w *world) {
 	replace := func(r *http.Response, status int, body string) {
-		r.StatusCode, r.Body = status, io.NopCloser(bytes.NewBufferString(body))
+		r.StatusCode = status
+		r.Body = io.NopCloser(bytes.NewBufferString(body))
 		r.Header.Set("Content-Length", fmt.Sprint(len(body)))
 	}
 	excuse := func(method string, status int) func(*http.Response) {
@@ -117,7 +119,8 @@ func doctorFindsFlaws(w *world) {
 	} {
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.ModifyResponse = func(r *http.Response) error { flaw(r); return nil }
-		server, flawed := httptest.NewServer(proxy), w.store.Store
+		server := httptest.NewServer(proxy)
+		flawed := w.store.Store
 		flawed.URL = server.URL
 		var failed []string
 		for _, f := range store.Examine(w.ctx, flawed, nil) {
@@ -125,7 +128,8 @@ func doctorFindsFlaws(w *world) {
 				failed = append(failed, f.Check)
 			}
 		}
-		if server.Close(); len(failed) != 1 || failed[0] != want {
+		server.Close()
+		if len(failed) != 1 || failed[0] != want {
 			w.Errorf("these checks failed: %q; want only %q", failed, want)
 		}
 	}

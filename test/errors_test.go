@@ -50,16 +50,20 @@ func addOf(holder, parent string, n int) *api.AddLayersRequest {
 }
 
 func errorReasons(w *world) {
-	me, fenced := w.host.ID(), w.register(w.Name(), "fenced").ID()
+	me := w.host.ID()
+	fenced := w.register(w.Name(), "fenced").ID()
 	w.check(w.sdk.Fence(w.ctx, fenced, "test"))
-	full, gone, open := w.publish("", 60), w.publish("", 1), w.add("", randomLayers(1)...)
+	full := w.publish("", 60)
+	gone := w.publish("", 1)
+	open := w.add("", randomLayers(1)...)
 	w.delete(gone)
 	w.waitUntilGone(gone.layers...)
 	used := w.pin(full.Id).Request()
 	forged := ids.SignHolder([]byte("another repository"), 0, 1).String()
 
 	for _, l := range w.lines() {
-		reused, ancient := pinOf(me, full.Head), pinOf(me, full.Id)
+		reused := pinOf(me, full.Head)
+		ancient := pinOf(me, full.Id)
 		reused.Token, ancient.Token = used.Token, ids.TokenAt(time.Now().Add(-2*time.Hour).UnixMilli(), 0, 1).String()
 		refused(w, api.TokenMismatch, l.Pin, reused)
 		refused(w, api.TokenExpired, l.Pin, ancient)
@@ -104,7 +108,8 @@ func errorReasons(w *world) {
 }
 
 func malformedRequests(w *world) {
-	s, me := w.publish("", 1), w.host.ID()
+	s := w.publish("", 1)
+	me := w.host.ID()
 	typo := s.Id[:len(s.Id)-6] + string(s.Id[len(s.Id)-6]^1) + s.Id[len(s.Id)-5:]
 	sum := strings.Repeat("ab", 32)
 	labels := make(map[string]string)
@@ -218,12 +223,14 @@ func TestTokensExpire(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 2, 5*time.Second))
 	rpc := w.sdk.Raw()
-	kept, spent := w.add("", randomLayers(1)...), w.add("", randomLayers(1)...)
+	kept := w.add("", randomLayers(1)...)
+	spent := w.add("", randomLayers(1)...)
 	keptSnapshot, err := kept.Publish(w.ctx, "", nil)
 	w.check(err)
 	spentSnapshot, err := spent.Publish(w.ctx, "", nil)
 	w.check(err)
-	keptHold, spentHold := w.pin(keptSnapshot.Id), w.pin(keptSnapshot.Id)
+	keptHold := w.pin(keptSnapshot.Id)
+	spentHold := w.pin(keptSnapshot.Id)
 	w.check(errors.Join(spentHold.Release(w.ctx), spent.Release(w.ctx), w.sdk.DeleteSnapshot(w.ctx, spentSnapshot.Id)))
 
 	// Until its token expires a spent request says so, and it never grants again.

@@ -159,7 +159,8 @@ func (w *world) leaderOf(shard int) (url string) {
 }
 
 func oneNodeRestarts(w *world) {
-	kept, held := w.publish("", 3), w.publish("", 3)
+	kept := w.publish("", 3)
+	held := w.publish("", 3)
 	hold := w.pin(held.Id)
 	w.delete(held)
 	w.cli(0, "gc", "pause")

@@ -72,7 +72,8 @@ func (w *world) wantDir(dir string, want map[string][]byte) {
 
 func (w *world) wantFiles(snapshot string, want map[string][]byte) {
 	w.Helper()
-	hold, dir := w.pin(snapshot), w.TempDir()
+	hold := w.pin(snapshot)
+	dir := w.TempDir()
 	_, err := files.Restore(w.ctx, hold, dir, files.RestoreOptions{})
 	w.check(errors.Join(err, hold.Release(w.ctx)))
 	w.wantDir(dir, want)
@@ -95,7 +96,8 @@ func (w *world) wantNoTrace() {
 }
 
 func pushAndRestore(w *world) {
-	memory, state := append(noise(2<<20), bytes.Repeat([]byte("tide"), 1<<18)...), []byte("state")
+	memory := append(noise(2<<20), bytes.Repeat([]byte("tide"), 1<<18)...)
+	state := []byte("state")
 	disk := make([]byte, 32<<20+77)
 	copy(disk[1<<20:], noise(1<<20))
 	base := w.cli(0, "push", "memory="+w.file(memory), "state="+w.file(state), "empty="+w.file(nil),
@@ -144,7 +146,8 @@ func deepChains(w *world) {
 			// The file shrinks and grows, also within a block, under diffs and replacements.
 			size := max(20*block, len(model["disk"])+r.IntN(6*block)-3*block)
 			disk := append(model["disk"], make([]byte, size)...)[:size]
-			at, run := r.IntN(size/block-2)*block, noise(2*block)
+			at := r.IntN(size/block-2) * block
+			run := noise(2 * block)
 			clear(run[:r.IntN(3)*block])
 			copy(disk[at:], run)
 			model["disk"], pushed = disk, []files.File{{Name: "disk", Path: w.file(disk)}}
@@ -157,7 +160,8 @@ func deepChains(w *world) {
 		parent = s.Id
 		w.wantFiles(parent, model)
 	}
-	full, last := w.chain(history[59]), history[62]
+	full := w.chain(history[59])
+	last := history[62]
 	chain := w.chain(last)
 	w.expect(len(full) == 60 && len(chain) == 34 && chain[29].Id == full[29].Id, "another way out of depth 60")
 
@@ -203,7 +207,8 @@ func damagedObjects(w *world) {
 		bad[i] ^= 1
 		return bad
 	}
-	dir, old := w.TempDir(), map[string][]byte{"a": []byte("old")}
+	dir := w.TempDir()
+	old := map[string][]byte{"a": []byte("old")}
 	w.check(os.WriteFile(filepath.Join(dir, "a"), old["a"], 0o600))
 	for _, bad := range [][]byte{flipped(len(good) / 2), flipped(len(good) - 20), good[:len(good)-1], good[:100], nil} {
 		w.check(os.WriteFile(path, bad, 0o600))
@@ -271,7 +276,8 @@ func interrupted(w *world) {
 		w.wantError(err, context.Canceled)
 		w.wantNoTrace()
 	}
-	hold, dir := w.pin(parent), w.TempDir()
+	hold := w.pin(parent)
+	dir := w.TempDir()
 	for _, early := range []bool{false, true} {
 		ctx, cancel := context.WithCancel(w.ctx)
 		defer cancel()

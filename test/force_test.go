@@ -43,7 +43,8 @@ func TestAForcedStartPausesWhateverFollows(t *testing.T) {
 
 func noBucketAndACrash(w *world) {
 	garbage := w.publish("", 1)
-	survivor, bucket := w.killFollowers(), w.cluster.Stores()[0]
+	survivor := w.killFollowers()
+	bucket := w.cluster.Stores()[0]
 	bucket.Kill()
 	survivor.Kill()
 	w.start(survivor)

@@ -14,7 +14,8 @@ func TestImportsRunDownTheTableInTheArchitecture(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows, quoted := map[string]int{}, regexp.MustCompile("`(?:internal/)?([^`]+)`")
+	rows := map[string]int{}
+	quoted := regexp.MustCompile("`(?:internal/)?([^`]+)`")
 	for i, cell := range regexp.MustCompile(`(?m)^\|[^|]+`).FindAllString(string(text), -1) {
 		for _, name := range quoted.FindAllStringSubmatch(cell, -1) {
 			rows[name[1]] = i

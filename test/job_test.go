@@ -130,11 +130,13 @@ func wantPages[T interface{ GetId() string }](w *world, size int32, want []strin
 		for _, item := range items {
 			got = append(got, item.GetId())
 		}
-		if page = next; page == "" {
+		page = next
+		if page == "" {
 			break
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+	slices.Sort(got)
+	if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		w.Fatalf("pages of size %d listed %v, want %v", size, got, want)
 	}
 }

@@ -100,11 +100,13 @@ func (w *world) wantHolds(host *client.Host, want ...string) {
 
 // killedHostAgent kills an agent at work again and again, once with a node.
 func killedHostAgent(w *world) {
-	s, path := w.publish("", 2), filepath.Join(w.TempDir(), "journal")
+	s := w.publish("", 2)
+	path := filepath.Join(w.TempDir(), "journal")
 	var staying []string
 	for life := range 6 {
 		agent := w.command(os.Args[0], path, s.Id)
-		agent.Env, agent.Stderr = append(agent.Env, "PLAY_HOST_AGENT=1"), os.Stderr
+		agent.Env = append(agent.Env, "PLAY_HOST_AGENT=1")
+		agent.Stderr = os.Stderr
 		out, err := agent.StdoutPipe()
 		w.check(errors.Join(err, agent.Start()))
 		line, err := bufio.NewReader(out).ReadString('\n')
@@ -181,7 +183,8 @@ func (s snare) RoundTrip(req *http.Request) (*http.Response, error) {
 // requestsOnTheirWay ends a client whose requests are in the network, and has
 // them arrive after its successor has recovered.
 func requestsOnTheirWay(w *world) {
-	s, path := w.publish("", 1), filepath.Join(w.TempDir(), "journal")
+	s := w.publish("", 1)
+	path := filepath.Join(w.TempDir(), "journal")
 	network := snare{make(chan struct{}), make(chan *http.Request, 100)}
 	sdk, err := client.New(client.Config{Nodes: w.cluster.File().URLs(), NodeHTTP: &http.Client{Transport: network}})
 	w.check(err)
@@ -218,7 +221,8 @@ func requestsOnTheirWay(w *world) {
 
 // interruptedCommands stops runs of the CLI while the store keeps them waiting.
 func interruptedCommands(w *world) {
-	s, store := w.publish("", 1), w.cluster.Stores()[0]
+	s := w.publish("", 1)
+	store := w.cluster.Stores()[0]
 	var own *client.Host
 	file := filepath.Join(w.TempDir(), "copy")
 	read := []string{"read", s.Head, file}
@@ -266,7 +270,8 @@ func interruptedCommands(w *world) {
 
 // fencedZombie has a host go on after its fence, once its layers are gone.
 func fencedZombie(w *world) {
-	s, path := w.publish("", 1), filepath.Join(w.TempDir(), "journal")
+	s := w.publish("", 1)
+	path := filepath.Join(w.TempDir(), "journal")
 	journal := w.openJournal(w.sdk, path)
 	hold, err := w.host.Journalled(journal, "stays").Pin(w.ctx, s.Id)
 	w.check(err)

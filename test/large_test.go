@@ -41,7 +41,8 @@ func (w *world) largeFile(mib int, data string) string {
 	w.expect(known, "an unknown kind of data")
 	f, err := os.CreateTemp(w.TempDir(), "")
 	w.check(err)
-	random, buf := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+	random := rand.NewChaCha8([32]byte{})
+	buf := make([]byte, 1<<20)
 	for range mib {
 		random.Read(buf)
 		for i := 0; i < compressible; i += 256 {
@@ -87,7 +88,8 @@ func TestSixGiB(t *testing.T) {
 		w.expect(peak < 512, "too much memory")
 		return out
 	}
-	path, dir := w.largeFile(6<<10, "noise"), w.TempDir()
+	path := w.largeFile(6<<10, "noise")
+	dir := w.TempDir()
 	base := measured("push", "disk="+path)
 	w.expect(w.chain(base)[0].Spec.Size > 6<<30, "a smaller layer")
 
@@ -179,8 +181,10 @@ func TestThroughput(t *testing.T) {
 		&minio.Options{Creds: credentials.NewStaticV4(w.store.AccessKey, w.store.SecretKey, ""), Region: "us-east-1"})
 	w.check(err)
 	for data := range strings.SplitSeq(*throughputData, ",") {
-		path, dir := w.largeFile(*throughputMiB, data), w.TempDir()
-		restored, rates := filepath.Join(dir, "disk"), map[string][]float64{}
+		path := w.largeFile(*throughputMiB, data)
+		dir := w.TempDir()
+		restored := filepath.Join(dir, "disk")
+		rates := map[string][]float64{}
 		timed := func(name string, f func()) {
 			began := time.Now()
 			f()

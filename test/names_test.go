@@ -118,7 +118,8 @@ func namesUnderFire(w *world) {
 }
 
 func cliNames(w *world) {
-	a, b := w.publish("", 1), w.publish("", 1)
+	a := w.publish("", 1)
+	b := w.publish("", 1)
 	w.cli(0, "name", "set", "linux:1", a.Id, "--expect", "")
 	w.wantText(w.cli(4, "name", "set", "linux:1", b.Id, "--expect", ""), "name_moved")
 	w.cli(0, "name", "set", "linux:latest", "linux:1")

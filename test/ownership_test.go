@@ -332,7 +332,8 @@ func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
 func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
-	kept, garbage := w.publish("", 1), w.publish("", 1)
+	kept := w.publish("", 1)
+	garbage := w.publish("", 1)
 	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/0"))
 	w.expect(err == nil && len(records) == 1, records)
 	eventually(w, "the shard misses its record", func() bool {

@@ -175,7 +175,8 @@ func everyRequestFailsOnce(w *world) {
 			return nil, err
 		}
 		if r.Method != http.MethodGet {
-			if sent.Add(r.ContentLength); !repeated {
+			sent.Add(r.ContentLength)
+			if !repeated {
 				return nil, errors.Join(io.ErrUnexpectedEOF, resp.Body.Close())
 			}
 		} else if fetched.Add(resp.ContentLength); !repeated {
@@ -188,7 +189,8 @@ func everyRequestFailsOnce(w *world) {
 	})
 	data := noise(threeParts)
 	w.wantFiles(w.push(data), map[string][]byte{"disk": data})
-	up, down := float64(sent.Load())/threeParts, float64(fetched.Load())/threeParts
+	up := float64(sent.Load()) / threeParts
+	down := float64(fetched.Load()) / threeParts
 	w.expect(up > 2 && up < 2.1 && down > 1.4 && down < 1.6, fmt.Sprintf("the bytes to be sent %.2f times and asked for %.2f times", up, down))
 }
 

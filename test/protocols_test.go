@@ -25,7 +25,8 @@ type line struct {
 func (w *world) lines() map[string]line {
 	var h2c http.Protocols
 	h2c.SetUnencryptedHTTP2(true)
-	plain, grpc := &http.Client{Transport: &http.Transport{}}, &http.Client{Transport: &http.Transport{Protocols: &h2c}}
+	plain := &http.Client{Transport: &http.Transport{}}
+	grpc := &http.Client{Transport: &http.Transport{Protocols: &h2c}}
 	w.Cleanup(func() { plain.CloseIdleConnections(); grpc.CloseIdleConnections() })
 	dial := func(over *http.Client, url string, protocol connect.ClientOption) line {
 		retry := connect.WithInterceptors(connect.UnaryInterceptorFunc(outlastElections))
@@ -66,7 +67,8 @@ func ask[Req, Resp any](w *world, call func(context.Context, *Req) (*Resp, error
 // askTwice also checks that a retry gets the first answer.
 func askTwice[Req, Resp any](w *world, call func(context.Context, *Req) (*Resp, error), req *Req) *Resp {
 	w.Helper()
-	first, second := ask(w, call, req), ask(w, call, req)
+	first := ask(w, call, req)
+	second := ask(w, call, req)
 	if !proto.Equal(any(first).(proto.Message), any(second).(proto.Message)) {
 		w.Fatalf("%T got %v, and then %v", req, first, second)
 	}

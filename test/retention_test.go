@@ -61,8 +61,11 @@ func (w *world) setExpiry(s string, ttl time.Duration) {
 }
 
 func snapshotsExpire(w *world) {
-	plain, lasting := w.checkpointWith(0, nil), w.checkpointWith(time.Hour, nil)
-	named, held, reprieved := w.checkpointWith(time.Hour, nil), w.checkpointWith(time.Hour, nil), w.checkpointWith(0, nil)
+	plain := w.checkpointWith(0, nil)
+	lasting := w.checkpointWith(time.Hour, nil)
+	named := w.checkpointWith(time.Hour, nil)
+	held := w.checkpointWith(time.Hour, nil)
+	reprieved := w.checkpointWith(0, nil)
 	w.name("expiring:1", named)
 	hold := w.pin(held.Id)
 	w.cli(0, "snapshot", "expire", "expiring:1", "--ttl", "1ms")
@@ -123,7 +126,8 @@ func ruleByLastOfALabel(w *world) {
 }
 
 func ruleByAge(w *world) {
-	old, newest := w.checkpointWith(0, nil), w.checkpointWith(0, nil)
+	old := w.checkpointWith(0, nil)
+	newest := w.checkpointWith(0, nil)
 	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{OlderThanMs: 3_600_000, KeepLast: 1}))
 	letRetentionRun()
 	w.wantOnly(old, newest)
@@ -159,7 +163,9 @@ func pruneBesideExpiries(w *world) {
 }
 
 func retentionWaitsForTheCollector(w *world) {
-	old, newest, expiring := w.checkpointWith(0, nil), w.checkpointWith(0, nil), w.checkpointWith(time.Hour, nil)
+	old := w.checkpointWith(0, nil)
+	newest := w.checkpointWith(0, nil)
+	expiring := w.checkpointWith(time.Hour, nil)
 	w.cli(0, "gc", "pause", "--reason", "a test")
 	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 	w.setExpiry(expiring.Id, time.Millisecond)
@@ -253,7 +259,9 @@ func TestOneWrongClockExpiresNothing(t *testing.T) {
 func TestTenantsAfterARestore(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 3, Configure: func(_ int, c *config.Node) { c.Testing.RecordEvery = time.Second }}))
-	old, newest, expiring := w.checkpointWith(0, nil), w.checkpointWith(0, nil), w.checkpointWith(time.Hour, nil)
+	old := w.checkpointWith(0, nil)
+	newest := w.checkpointWith(0, nil)
+	expiring := w.checkpointWith(time.Hour, nil)
 	w.cli(0, "gc", "pause", "--reason", "so that the backup has snapshots that are due")
 	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 	w.setExpiry(expiring.Id, time.Millisecond)

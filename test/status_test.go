@@ -28,8 +28,10 @@ import (
 // mark rests, so that it is never the first to propose a layer.
 func startWatched(t *testing.T, shards int) *local.Cluster {
 	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB, c.Testing.Filler = 32, true
-		c.Hosts.SuspectAfter, c.Collector.MarkRest = 2*time.Second, time.Hour
+		c.CacheMiB = 32
+		c.Testing.Filler = true
+		c.Hosts.SuspectAfter = 2 * time.Second
+		c.Collector.MarkRest = time.Hour
 		c.BackupEvery = time.Hour
 	}})
 }
@@ -57,8 +59,10 @@ func (w *world) forkAbroad(template saved) (forks []saved) {
 }
 
 func whyAcrossLinks(w *world) {
-	template, stranger := w.publish("", 2), w.publish("", 1)
-	root, forks := template.layers[0], w.forkAbroad(template)
+	template := w.publish("", 2)
+	stranger := w.publish("", 1)
+	root := template.layers[0]
+	forks := w.forkAbroad(template)
 	abroad := forks[len(forks)-1]
 	hold := w.pin(abroad.Id)
 	w.pin(stranger.Id)
@@ -126,7 +130,8 @@ func (w *world) fallSilent(name string) *client.Host {
 // silentHost has layers of 1 KiB under a snapshot, 2 that a live host holds
 // too, 4 that both silent hosts hold, and 8 and 16 of one each.
 func silentHost(w *world) {
-	ann, bob := w.fallSilent("ann"), w.fallSilent("bob")
+	ann := w.fallSilent("ann")
+	bob := w.fallSilent("bob")
 	base := w.add("", sized(1)...)
 	_, err := base.Publish(w.ctx, w.namespace(), nil)
 	w.check(errors.Join(err, base.Release(w.ctx)))
@@ -151,7 +156,8 @@ func silentHost(w *world) {
 func TestStatusMissesADeadNodeOnPostgres(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Engine: config.EnginePostgres}))
-	living, dead := w.cluster.Nodes()[0], w.cluster.Nodes()[1]
+	living := w.cluster.Nodes()[0]
+	dead := w.cluster.Nodes()[1]
 	w.wantText(w.cli(2, "node", "remove", "http://unknown"), "no dead node")
 	dead.Kill()
 	eventually(w, "its leases have run out", func() bool {

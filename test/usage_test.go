@@ -178,7 +178,8 @@ func namespacesAreListed(w *world) {
 func quotasRefuse(w *world) {
 	const namespace = "small"
 	w.setQuota(client.NamespaceScope(namespace), &api.Quota{Bytes: new(int64(30)), Snapshots: new(int64(2)), Names: new(int64(1))})
-	first, second := w.saveIn(namespace, "", 10), w.saveIn(namespace, "", 10)
+	first := w.saveIn(namespace, "", 10)
+	second := w.saveIn(namespace, "", 10)
 	w.name("small/a:1", first)
 	_, err := w.sdk.SetName(w.ctx, "small/b:1", first.Id)
 	w.wantError(err, api.QuotaExceeded)
@@ -211,7 +212,8 @@ func quotasRefuse(w *world) {
 
 func hostsHaveLimits(w *world) {
 	w.setQuota(client.HostScope("greedy"), &api.Quota{Holders: new(int64(2)), OpenUploads: new(int64(3))})
-	agent, cli := w.register("greedy", "1"), w.register("greedy/cli", "1")
+	agent := w.register("greedy", "1")
+	cli := w.register("greedy/cli", "1")
 	w.register("greedy", "1") // the same holder
 	_, err := w.sdk.Register(w.ctx, "greedy/more", "1")
 	w.wantError(err, api.QuotaExceeded)
@@ -317,7 +319,8 @@ func TestQuotasWithoutShardZero(t *testing.T) {
 func TestTenantsSeeAndSpendOnlyTheirOwn(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startClusterWithGrants(t))
-	ada, victim := w.newTenant(), w.newTenant()
+	ada := w.newTenant()
+	victim := w.newTenant()
 	theirs := w.publishAs(victim)
 	before := w.usageOf(victim.namespace)
 

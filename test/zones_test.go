@@ -20,13 +20,15 @@ func TestLossOfAZone(t *testing.T) {
 	const shards = 3
 	zones := []string{"rack-a", "rack-a", "rack-b", "rack-c"}
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Configure: func(i int, c *config.Node) {
-		c.CacheMiB, c.Zone = 32, zones[i]
+		c.CacheMiB = 32
+		c.Zone = zones[i]
 	}}))
 	var l load
 	stop := l.start(w, w.publishOnEveryShard())
 	_, err := w.cluster.AddNode()
 	w.check(err)
-	nodes, urls := w.cluster.Nodes(), w.cluster.File().URLs()
+	nodes := w.cluster.Nodes()
+	urls := w.cluster.File().URLs()
 	spread := func() bool {
 		status, err := raft.StatusOf(w.ctx, http.DefaultClient, urls[3])
 		for _, members := range status.Members {

@@ -71,7 +71,8 @@ func (f files) between(before, after files) error {
 		return 0
 	}
 	for name, data := range f {
-		old, next := before[name], after[name]
+		old := before[name]
+		next := after[name]
 		if (old == nil || len(data) != len(old)) && (next == nil || len(data) != len(next)) {
 			return fmt.Errorf("%s has %d bytes, and should have %d or %d, or not exist", name, len(data), len(old), len(next))
 		}

@@ -49,7 +49,8 @@ func unanswered(cause, last error) *Error {
 		detail = "; the last try said: " + last.Error()
 	}
 	if stated, ok := last.(*Error); ok {
-		e.Reason, e.causes = stated.Reason, append(e.causes, last)
+		e.Reason = stated.Reason
+		e.causes = append(e.causes, last)
 	}
 	e.text = fmt.Sprintf("%s: gave up without an answer (%v)%s", e.Reason, cause, detail)
 	return e

@@ -69,7 +69,8 @@ func TestASlowRelayIsLeft(t *testing.T) {
 
 func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 	r := routerOf(60)
-	silent, answering := r.nodes[0], r.nodes[1]
+	silent := r.nodes[0]
+	answering := r.nodes[1]
 	began := time.Now()
 	now := began.Add(frozenAfter / 2)
 	silent.probing = true

@@ -160,7 +160,8 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var failed *node
 	var last error
 	var reconnections int
-	timeout, room := firstTimeout, place{lane: r.lane(to)}
+	timeout := firstTimeout
+	room := place{lane: r.lane(to)}
 	defer room.leave()
 	for {
 		if err := room.take(ctx); err != nil {
@@ -264,7 +265,8 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	switch {
 	case a.unfit:
 	case succeeded || refused:
-		a.node.heard, a.node.down = now, false
+		a.node.heard = now
+		a.node.down = false
 	case !cut:
 		a.node.down = true
 		a.node.mismatch = a.mismatch

@@ -128,7 +128,8 @@ func (r *Router) probe(n *node, now time.Time) {
 	if n.probing || now.Sub(n.probed) < probeEvery {
 		return
 	}
-	n.probing, n.probed = true, now
+	n.probing = true
+	n.probed = now
 	client := r.connect(n, now)
 	question := r.question(now)
 	go func() {

@@ -59,10 +59,12 @@ func (d *demo) checkpoint(ctx context.Context, name, parent string, size int) (i
 }
 
 func (d *demo) publishTemplate(ctx context.Context) (err error) {
-	if d.builder, err = d.sdk.Register(ctx, "builder", "boot-1"); err != nil {
+	d.builder, err = d.sdk.Register(ctx, "builder", "boot-1")
+	if err != nil {
 		return err
 	}
-	if d.template, err = d.checkpoint(ctx, "template", "", 8<<20); err != nil {
+	d.template, err = d.checkpoint(ctx, "template", "", 8<<20)
+	if err != nil {
 		return err
 	}
 	return d.watch(ctx, "template")
@@ -84,10 +86,12 @@ func (d *demo) fork(ctx context.Context) error {
 }
 
 func (d *demo) deleteWhileHeld(ctx context.Context) (err error) {
-	if d.runner, err = d.sdk.Register(ctx, "runner", "boot-1"); err != nil {
+	d.runner, err = d.sdk.Register(ctx, "runner", "boot-1")
+	if err != nil {
 		return err
 	}
-	if d.running, err = d.runner.Pin(ctx, d.forks[0]); err != nil {
+	d.running, err = d.runner.Pin(ctx, d.forks[0])
+	if err != nil {
 		return err
 	}
 	for _, id := range d.forks {
@@ -98,7 +102,8 @@ func (d *demo) deleteWhileHeld(ctx context.Context) (err error) {
 	if err := d.watch(ctx, "template", "sandbox 1"); err != nil {
 		return err
 	}
-	if _, err = d.runner.Pin(ctx, d.forks[0]); !errors.Is(err, api.SnapshotDeleted) {
+	_, err = d.runner.Pin(ctx, d.forks[0])
+	if !errors.Is(err, api.SnapshotDeleted) {
 		return fmt.Errorf("a pin of a deleted snapshot got %v", err)
 	}
 	d.say("a new pin of sandbox 1 is refused (%s), but the hold stands", api.ReasonOf(err))

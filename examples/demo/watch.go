@@ -24,7 +24,8 @@ type group struct {
 // and no others. It looks at the store's disk, and so trusts no node.
 func (d *demo) watch(ctx context.Context, keep ...string) error {
 	store := d.cluster.File().Store
-	began, shown := time.Now(), ""
+	began := time.Now()
+	shown := ""
 	for ctx.Err() == nil {
 		var picture strings.Builder
 		var total uint64

@@ -12,5 +12,6 @@ type backlog struct {
 
 func (b *backlog) add(n int, at time.Duration) {
 	b.mean += (float64(b.now) - b.mean) * min((at-b.changed).Seconds(), 1)
-	b.now, b.changed = b.now+n, at
+	b.now = b.now + n
+	b.changed = at
 }

@@ -16,7 +16,8 @@ func TestTheBacklogIsTheRateTimesTheWait(t *testing.T) {
 	if math.Abs(b.mean-20) > 1 {
 		t.Errorf("5,000 a second that wait 4 ms make a backlog of %.1f", b.mean)
 	}
-	if b.add(1, at+time.Minute); b.mean != 0 {
+	b.add(1, at+time.Minute)
+	if b.mean != 0 {
 		t.Errorf("after a minute's rest it is %.1f", b.mean)
 	}
 }

@@ -26,8 +26,10 @@ func (w *watched) Get(key []byte) ([]byte, bool, error) {
 }
 
 func TestTheCacheIsNeverBehindTheEngine(t *testing.T) {
-	rows, key := &watched{Shard: memory.New()}, []byte{schema.Reread[0], 1}
-	c, seq := newCache(rows, 1), uint64(0)
+	rows := &watched{Shard: memory.New()}
+	key := []byte{schema.Reread[0], 1}
+	c := newCache(rows, 1)
+	seq := uint64(0)
 	commit := func(value string) (wait func() error) {
 		var batch engine.Batch
 		batch.Add(engine.Put, key, []byte(value))

@@ -120,7 +120,8 @@ func (l *Loop) submit(c call, queue chan call) error {
 // Run decides until ctx ends or a commit fails, and returns why it stopped.
 func (l *Loop) Run(ctx context.Context) error {
 	defer close(l.stopped)
-	cuts, results := make(chan *Group, 1), make(chan result, 1)
+	cuts := make(chan *Group, 1)
+	results := make(chan result, 1)
 	defer close(cuts)
 	go func() {
 		for g := range cuts {
@@ -163,11 +164,13 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.share = 0 // decisions that failed are in no group, so no cut would free their share
 		} else if !l.inFlight && (pausing == nil || l.full()) {
 			l.decideQueued(maxQueued)
-			if decisions, _ = l.order.Open(); decisions > 1 {
+			decisions, _ = l.order.Open()
+			if decisions > 1 {
 				pausing = time.After(gap(decisions))
 			}
 			cuts <- l.order.Cut()
-			l.inFlight, l.share = true, 0
+			l.inFlight = true
+			l.share = 0
 		}
 	}
 	return l.order.Err()

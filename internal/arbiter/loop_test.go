@@ -125,7 +125,8 @@ func TestFailedDecisionsDoNotUseUpTheCollectorsShare(t *testing.T) {
 		for range backgroundShare + 1 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			err := loop.Do(ctx, Background, func(tx *catalog.Tx) { tx.Chain(ids.Layer{Serial: 1}) })
-			if cancel(); err == nil || errors.Is(err, context.DeadlineExceeded) {
+			cancel()
+			if err == nil || errors.Is(err, context.DeadlineExceeded) {
 				t.Fatalf("reading a broken chain, after %d commits, got %v", rows.commits.Load(), err)
 			}
 		}

@@ -84,7 +84,8 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
 	})
-	if decide(tx); tx.Err() != nil {
+	decide(tx)
+	if tx.Err() != nil {
 		o.rows.rollBack()
 		o.state = before
 		answer(tx.Err())

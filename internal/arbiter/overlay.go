@@ -50,7 +50,8 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 		return nil
 	}
 	it := o.keysIn(from, to).Iter()
-	valid, going := it.Seek(string(from)), true
+	valid := it.Seek(string(from))
+	going := true
 	// next visits the write under the iterator, and moves on.
 	next := func() {
 		if w := o.writes[it.Key()[0]][it.Key()]; !w.deleted {

@@ -15,9 +15,11 @@ import (
 // are kept or rolled back and several groups land and are forgotten late.
 func TestOverlayIsAMap(t *testing.T) {
 	for seed := range uint64(200) {
-		random, rows := rand.New(rand.NewPCG(seed, 0)), memory.New()
+		random := rand.New(rand.NewPCG(seed, 0))
+		rows := memory.New()
 		epoch, _ := rows.Begin(t.Context())
-		o, want := &overlay{committed: rows}, map[string]string{}
+		o := &overlay{committed: rows}
+		want := map[string]string{}
 		key := func() string { return fmt.Sprint(string(rune('k'+random.IntN(1+int(seed%3)))), random.IntN(10)) }
 		var open []string
 		var cuts [][]string
@@ -39,10 +41,12 @@ func TestOverlayIsAMap(t *testing.T) {
 				if choice == 0 {
 					o.rollBack()
 				} else {
-					open, want = o.keep(open), next
+					open = o.keep(open)
+					want = next
 				}
 			case choice == 5:
-				cuts, batches = append(cuts, open), append(batches, &engine.Batch{})
+				cuts = append(cuts, open)
+				batches = append(batches, &engine.Batch{})
 				o.cut(open, batches[len(batches)-1])
 				open = nil
 			case choice == 6 && landed < len(batches):

@@ -93,7 +93,8 @@ func List(ctx context.Context, s Store) ([]string, error) { return s.ListOwn(ctx
 
 // Take backs up a cluster, and returns the ID and each shard's answer.
 func Take(ctx context.Context, admin api.AdminServiceClient, shards int) (string, []*api.BackUpShardResponse, error) {
-	id, replies := time.Now().UTC().Format(idFormat), make([]*api.BackUpShardResponse, max(shards, 1))
+	id := time.Now().UTC().Format(idFormat)
+	replies := make([]*api.BackUpShardResponse, max(shards, 1))
 	take := func(ctx context.Context, shard uint32) (err error) {
 		replies[shard], err = admin.BackUpShard(ctx, &api.BackUpShardRequest{Shard: shard, Backup: id})
 		return err
@@ -128,7 +129,8 @@ func create(ctx context.Context, s Store, name string, data []byte) (err error) 
 	for interval := time.Duration(0); interval < 4*time.Second && clock.Sleep(ctx, interval); interval = 2*interval + 200*time.Millisecond {
 		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
 		err = s.CreateOwn(attempt, name, data)
-		if cancel(); err == nil || errors.Is(err, store.ErrExists) {
+		cancel()
+		if err == nil || errors.Is(err, store.ErrExists) {
 			return nil
 		}
 	}

@@ -81,7 +81,8 @@ func contents(t *testing.T, rows engine.Shard) (all map[string]string, state sch
 
 // backUpHosts backs up a shard in many parts, while it changes, and returns what it had before.
 func backUpHosts(t *testing.T) (*bucket, map[string]string) {
-	rows, hosts := memory.New(), 0
+	rows := memory.New()
+	hosts := 0
 	loop := arbitrate(t, rows)
 	register := func() {
 		hosts++
@@ -97,7 +98,8 @@ func backUpHosts(t *testing.T) (*bucket, map[string]string) {
 	b := &bucket{objects: map[string][]byte{}, onCreate: register}
 	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
 	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: testID})
-	if must(t, err); len(b.objects) < 10 {
+	must(t, err)
+	if len(b.objects) < 10 {
 		t.Fatalf("the backup has only %d objects", len(b.objects))
 	}
 	return b, before
@@ -113,7 +115,8 @@ func (f failing) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 
 func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 	b, want := backUpHosts(t)
-	rows, tries := memory.New(), 0
+	rows := memory.New()
+	tries := 0
 	for ; Load(t.Context(), b, 0, failing{rows}) != nil; tries++ {
 		if tries > len(b.objects) {
 			t.Fatal("the load starts over each time")
@@ -157,7 +160,8 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 	enter(loop, 1, false)
 	enter(loop, 2, true)
 
-	b, restored := &bucket{objects: map[string][]byte{}, onCreate: func() {}}, memory.New()
+	b := &bucket{objects: map[string][]byte{}, onCreate: func() {}}
+	restored := memory.New()
 	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
 	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: testID})
 	must(t, errors.Join(err, Load(t.Context(), b, 0, restored)))

@@ -72,7 +72,8 @@ func (l *loader) load(ctx context.Context) error {
 	if int(l.id) >= m.Shards {
 		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.records)
 	}
-	if m, err = ReadManifest(ctx, l.from, l.backup, l.id); err != nil {
+	m, err = ReadManifest(ctx, l.from, l.backup, l.id)
+	if err != nil {
 		return err
 	}
 	for _, p := range m.Parts {
@@ -122,7 +123,8 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 		return err
 	}
 	if err := engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
-		if recovery.Import(&l.batch, key, value); len(l.batch.Bytes()) < commitSize {
+		recovery.Import(&l.batch, key, value)
+		if len(l.batch.Bytes()) < commitSize {
 			return nil
 		}
 		return l.commit()
@@ -135,6 +137,7 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 func (l *loader) commit() error {
 	batch := l.batch
 	err := l.rows.Commit(l.guard, &batch)()
-	l.guard.Seq, l.batch = l.guard.Seq+1, engine.Batch{}
+	l.guard.Seq = l.guard.Seq + 1
+	l.batch = engine.Batch{}
 	return err
 }

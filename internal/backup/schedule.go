@@ -55,7 +55,8 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || time.Until(began(id)) > s.Every })
 	if len(done) > 0 {
 		newest := began(done[len(done)-1])
-		if s.newest.Store(newest.UnixMilli()); time.Since(newest) < s.Every {
+		s.newest.Store(newest.UnixMilli())
+		if time.Since(newest) < s.Every {
 			return nil
 		}
 	}
@@ -65,7 +66,8 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	}
 	s.newest.Store(began(id).UnixMilli())
 	s.Log.Info("backed up the catalog", "backup", id)
-	if done = append(done, id); s.Keep == 0 || len(done) <= s.Keep {
+	done = append(done, id)
+	if s.Keep == 0 || len(done) <= s.Keep {
 		return nil
 	}
 	return s.prune(ctx, done[len(done)-s.Keep])

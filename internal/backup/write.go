@@ -106,22 +106,27 @@ func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err erro
 	flush := func() error {
 		data := seal(rows.Bytes())
 		p := part{SHA256: sum(data), LastKey: last}
-		m.Parts, m.Bytes = append(m.Parts, p), m.Bytes+int64(len(data))
-		rows, last = *engine.BatchOf(rows.Bytes()[:0]), nil
+		m.Parts = append(m.Parts, p)
+		m.Bytes = m.Bytes + int64(len(data))
+		rows = *engine.BatchOf(rows.Bytes()[:0])
+		last = nil
 		return create(ctx, s.Store, partName(id, s.ID, p), data)
 	}
 	view := s.Arbiter.Committed()
 	stored, state := recovery.Export(view, func(key, value []byte) error {
 		rows.Add(engine.Put, key, value)
-		if m.Rows, last = m.Rows+1, append(last[:0], key...); len(rows.Bytes()) < s.PartSize {
+		m.Rows, last = m.Rows+1, append(last[:0], key...)
+		if len(rows.Bytes()) < s.PartSize {
 			return nil
 		}
 		return flush()
 	})
-	if err = view.Err(); err == nil && last != nil {
+	err = view.Err()
+	if err == nil && last != nil {
 		err = flush()
 	}
-	m.State, m.Shards = stored, state.Shards
+	m.State = stored
+	m.Shards = state.Shards
 	return m, err
 }
 

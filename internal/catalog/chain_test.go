@@ -73,7 +73,8 @@ func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 		}
 		for len(want) < schema.MaxDepth {
 			top = tx.AddChild(top, schema.Layer{State: schema.Sealed, Spec: randomSpec()})
-			want, rows.reads = append(want, schema.Entry{ID: top.ID, Spec: top.Spec}), 0
+			want = append(want, schema.Entry{ID: top.ID, Spec: top.Spec})
+			rows.reads = 0
 			if got := tx.Chain(top.ID); tx.Err() != nil || !slices.Equal(got, want) {
 				t.Fatalf("at depth %d, with a link at %d: error %v, chain %v", len(want), linkAt, tx.Err(), got)
 			}
@@ -114,7 +115,8 @@ func BenchmarkChain(b *testing.B) {
 // A pin's chain is read outside the order, so by then its head may have been
 // released, deleted, forgotten and adopted as an orphan.
 func TestTheChainOfAnOrphanIsAnError(t *testing.T) {
-	tx, head := NewTx(newDiskRows(t), &schema.State{Serials: schema.Serials{Next: 10}, Cache: &schema.Cache{}}, schema.Env{}), ids.Layer{Serial: 5}
+	tx := NewTx(newDiskRows(t), &schema.State{Serials: schema.Serials{Next: 10}, Cache: &schema.Cache{}}, schema.Env{})
+	head := ids.Layer{Serial: 5}
 	tx.CondemnRow(schema.Layer{ID: head, Orphan: true}, 0)
 	if chain := tx.Chain(head); tx.Err() == nil {
 		t.Errorf("got the chain %v", chain)

@@ -39,7 +39,9 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 	tx.RecallHolder(id)
 	if h := tx.HolderRow(id.Number); !h.Fenced {
-		h.Fenced, h.FencedFor, h.FencedAt = true, reason, tx.Env.Now
+		h.Fenced = true
+		h.FencedFor = reason
+		h.FencedAt = tx.Env.Now
 		h.FencedBy = tx.Actor
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
@@ -75,7 +77,8 @@ func (tx *Tx) Drain(limit int) (more bool) {
 		if len(holds) < limit {
 			tx.DeleteRow(schema.Table(schema.TableDraining).Holder(holder))
 		}
-		if limit -= 1 + len(holds); limit <= 0 {
+		limit -= 1 + len(holds)
+		if limit <= 0 {
 			return true
 		}
 	}

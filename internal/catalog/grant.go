@@ -130,7 +130,8 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		var parent schema.Layer
 		if req.Parent.Serial != 0 {
 			var err error
-			if parent, err = tx.UsableLayer(req.Parent); err != nil {
+			parent, err = tx.UsableLayer(req.Parent)
+			if err != nil {
 				return schema.TokenRecord{}, err
 			}
 		}
@@ -175,7 +176,9 @@ func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 // AddChild stores l under a parent, which is a layer, a link or zero.
 func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
 	l.ID = tx.LayerID(tx.NewID())
-	l.Parent, l.ParentRow, l.Depth = parent.ID, parent.ID.Serial, parent.Depth+1
+	l.Parent = parent.ID
+	l.ParentRow = parent.ID.Serial
+	l.Depth = parent.Depth + 1
 	if parent.IsLink {
 		l.Parent = parent.Parent
 	}
@@ -199,7 +202,8 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 	if int(rec.Added) != len(req.Specs) {
 		return Added{}, schema.TokenMismatch
 	}
-	layers, parent := make([]schema.Layer, len(req.Specs)), req.Parent
+	layers := make([]schema.Layer, len(req.Specs))
+	parent := req.Parent
 	for i, spec := range req.Specs {
 		id := tx.LayerID(rec.Layer - uint64(len(layers)-1-i))
 		layers[i] = schema.Layer{ID: id, Parent: parent, Spec: spec, State: schema.Deleted}

@@ -27,7 +27,8 @@ func TestListingsThatRunOutOfSeeks(t *testing.T) {
 			}
 		}
 	})
-	q, pages := names.Query{Namespace: "n", Labels: labels([]string{"even=1", "odd=1"}), Limit: 10}, 0
+	q := names.Query{Namespace: "n", Labels: labels([]string{"even=1", "odd=1"}), Limit: 10}
+	pages := 0
 	for ; pages == 0 || q.After != 0; pages++ {
 		var found []schema.Snapshot
 		found, q.After = names.FindSnapshots(s.order.Committed().View, q)

@@ -86,7 +86,8 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 	case link.Token != answer.Token: // no answer yet, or one for a link that has died since
 		return schema.Layer{}, NeedLink{LinkPin{parent, link.Token}}
 	case len(answer.Chain) > 0:
-		link.State, link.Depth = schema.Sealed, uint8(len(answer.Chain))
+		link.State = schema.Sealed
+		link.Depth = uint8(len(answer.Chain))
 		link.SetCopies(answer.Chain)
 		tx.PutLayer(link)
 		return link, nil

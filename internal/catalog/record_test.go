@@ -57,7 +57,8 @@ func TestRecordOfDeletions(t *testing.T) {
 		}
 	}
 
-	s.wall, s.monotonic = s.wall.Add(3*time.Hour), s.monotonic+3*time.Hour
+	s.wall = s.wall.Add(3 * time.Hour)
+	s.monotonic = s.monotonic + 3*time.Hour
 	s.decide((*catalog.Tx).AdvanceHorizon)
 	s.decide(func(tx *catalog.Tx) { expiry.ForgetTombstones(tx, 100, (24 * time.Hour).Milliseconds()) })
 	if got := s.record(0); !slices.Equal(got, all) {

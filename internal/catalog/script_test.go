@@ -83,7 +83,8 @@ func newScript(t *testing.T) *script {
 
 func (s *script) begin() {
 	var err error
-	if s.order, err = arbiter.Begin(s.t.Context(), s.rows, arbiter.Settings{Clock: s, TokenWindow: time.Hour}); err != nil {
+	s.order, err = arbiter.Begin(s.t.Context(), s.rows, arbiter.Settings{Clock: s, TokenWindow: time.Hour})
+	if err != nil {
 		s.t.Fatal(err)
 	}
 	s.decide(catalogtest.Own)
@@ -178,7 +179,8 @@ func (s *script) pass(words []string) string {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	if s.wall = s.wall.Add(d); words[0] != "skew" {
+	s.wall = s.wall.Add(d)
+	if words[0] != "skew" {
 		s.monotonic += d
 	}
 	if words[0] == "downtime" {

@@ -105,7 +105,8 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 		return s.Intent
 	}
 	policy.UnlistSnapshot(&tx.Tx, &s)
-	s.Deleted, s.Labels = true, nil
+	s.Deleted = true
+	s.Labels = nil
 	s.DeletedBy = tx.Actor
 	s.Key = ""
 	tx.PutRow(schema.SnapshotKey(id.Serial), &s)

@@ -105,12 +105,15 @@ func (tx *Tx) LatestTime() int64 {
 // may also jump to a time that the clock and every caller of a whole window
 // agree has passed.
 func (tx *Tx) AdvanceHorizon() {
-	s, p, env := tx.State, &tx.State.HorizonPace, tx.Env
+	s := tx.State
+	p := &tx.State.HorizonPace
+	env := tx.Env
 	allowed := s.Horizon + env.Uptime - p.AdvancedAt
 	p.AdvancedAt = env.Uptime
 	if env.Uptime-p.WatchedFrom >= env.Window {
 		allowed = max(allowed, p.Earliest+env.Uptime-env.Window)
-		p.WatchedFrom, p.Earliest = env.Uptime, 0
+		p.WatchedFrom = env.Uptime
+		p.Earliest = 0
 	}
 	s.Horizon = max(s.Horizon, min(allowed, env.Now-env.Window))
 }

@@ -70,7 +70,8 @@ func addLayers(ctx context.Context, r *remote, namespace, parent string, sources
 	if err != nil {
 		return err
 	}
-	if err = draft.Upload(ctx); err == nil {
+	err = draft.Upload(ctx)
+	if err == nil {
 		err = draft.HandOver()
 	}
 	if err != nil {

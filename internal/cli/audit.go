@@ -126,7 +126,8 @@ func (r *remote) printDeletions(ctx context.Context, req *api.ListDeletionsReque
 			}
 		}
 		caughtUp := len(page.Deletions) > 0 && page.Deletions[0].UnixMs > until
-		if req.PageToken = page.NextPageToken; req.PageToken == "" || caughtUp {
+		req.PageToken = page.NextPageToken
+		if req.PageToken == "" || caughtUp {
 			return nil
 		}
 	}

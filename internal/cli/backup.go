@@ -35,7 +35,8 @@ layers, and keeps nothing from being deleted. Set backup_every for a schedule.`,
 		}
 		total := &api.BackUpShardResponse{}
 		for _, reply := range replies {
-			total.Rows, total.Bytes = total.Rows+reply.Rows, total.Bytes+reply.Bytes
+			total.Rows = total.Rows + reply.Rows
+			total.Bytes = total.Bytes + reply.Bytes
 		}
 		r.row(id)
 		return r.object(total, map[string]any{"backup": id})

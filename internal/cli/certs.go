@@ -57,7 +57,8 @@ host name or address in its URL, and a host's is what it registers as.`,
 	cmd.Flags().StringSliceVar(&o.Namespaces, "namespace", nil, "a user's namespaces")
 	cmd.Flags().DurationVar(&o.Valid, "valid", 0, "how long it works (default a year, and ten for a node)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		o.Role, o.Name = certs.Role(args[0]), args[1]
+		o.Role = certs.Role(args[0])
+		o.Name = args[1]
 		path := cmp.Or(*out, filepath.Join(*dir, args[0]+"-"+args[1]+".pem"))
 		who, err := certs.Issue(*dir, o, path)
 		if err != nil {

@@ -39,7 +39,8 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 		if err != nil {
 			return err
 		}
-		out, failed := cmd.OutOrStdout(), 0
+		out := cmd.OutOrStdout()
+		failed := 0
 		if *restore {
 			if err := restoreMarkers(cmd.Context(), out, c); err != nil {
 				return err
@@ -79,7 +80,8 @@ func examineStore(ctx context.Context, s config.Store) []store.Finding {
 	defer cancel()
 	hosts := s
 	hosts.SessionToken = ""
-	if hosts.AccessKey, hosts.SecretKey = os.Getenv("TIDEMARK_HOST_ACCESS_KEY"), os.Getenv("TIDEMARK_HOST_SECRET_KEY"); hosts.AccessKey == "" {
+	hosts.AccessKey, hosts.SecretKey = os.Getenv("TIDEMARK_HOST_ACCESS_KEY"), os.Getenv("TIDEMARK_HOST_SECRET_KEY")
+	if hosts.AccessKey == "" {
 		return store.Examine(ctx, s, nil)
 	}
 	return store.Examine(ctx, s, &hosts)

@@ -54,7 +54,8 @@ they are deleted from the bucket. The figures can be a second behind.`,
 var namespaceTitles = []string{"NAMESPACE", "STORED", "SNAPSHOTS", "NAMES", "OPEN UPLOADS", "RETENTION"}
 
 func namespaceCells(n *api.Namespace) []any {
-	used, quota := n.GetUsage(), n.GetQuota()
+	used := n.GetUsage()
+	quota := n.GetQuota()
 	if quota == nil {
 		quota = &api.Quota{}
 	}

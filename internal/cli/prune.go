@@ -102,7 +102,8 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 		}
 		all = append(all, s)
 	}
-	if p.names, err = r.namesOf(ctx, ""); err != nil {
+	p.names, err = r.namesOf(ctx, "")
+	if err != nil {
 		return err
 	}
 	p.matched = len(all)
@@ -129,7 +130,8 @@ func (p *pruning) totals() string {
 // plan shows the newest that would go, because those are the likeliest mistake.
 func (p *pruning) plan() string {
 	const shown = 20
-	plan, unseen := "This deletes for good "+p.totals(), max(len(p.doomed)-shown, 0)
+	plan := "This deletes for good " + p.totals()
+	unseen := max(len(p.doomed)-shown, 0)
 	if unseen > 0 {
 		plan += fmt.Sprintf("\n  %d older ones, which --dry-run lists, and:", unseen)
 	}
@@ -196,7 +198,8 @@ func (a *age) Set(text string) error {
 		days, err = strconv.ParseUint(number, 10, 16)
 		d = time.Duration(days) * day
 	}
-	if *a = age(d); err != nil || d < 0 {
+	*a = age(d)
+	if err != nil || d < 0 {
 		return errors.New("give an age such as 90m, 12h or 30d")
 	}
 	return nil

@@ -24,7 +24,8 @@ chain is then kept until the snapshot is deleted.`,
 	ttl := takesTTL(cmd)
 	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
 		req.TtlMs = ttl.milliseconds()
-		req.Holder, req.Head = r.holder, args[0]
+		req.Holder = r.holder
+		req.Head = args[0]
 		if req.Token == "" {
 			req.Token = ids.NewToken().String()
 		}

@@ -42,7 +42,8 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	ttl := takesTTL(cmd)
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
 		o.TTL = time.Duration(*ttl)
-		if o.Files, err = parseFiles(args, diffs); err != nil {
+		o.Files, err = parseFiles(args, diffs)
+		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUsage, err)
 		}
 		if strings.Contains(o.Namespace, "=") {

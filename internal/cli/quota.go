@@ -166,7 +166,9 @@ func (r *remote) showQuota(ctx context.Context, scope *api.QuotaScope) error {
 		if tenants.CheckQuota(account, only) != nil {
 			continue // this kind of account has none of it
 		}
-		used, limit, from := "-", "none", "the default"
+		used := "-"
+		limit := "none"
+		from := "the default"
 		if resp.Usage != nil {
 			used = l.format(l.used(resp.Usage))
 		}

@@ -67,7 +67,8 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		// After Ctrl-C too, so that a request which was cut short leaves no hold.
 		runRecovery, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
-		if err = errors.Join(err, r.Close(runRecovery)); r.journal != nil {
+		err = errors.Join(err, r.Close(runRecovery))
+		if r.journal != nil {
 			err = errors.Join(err, r.journal.Close())
 		}
 		return err

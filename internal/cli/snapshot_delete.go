@@ -45,7 +45,8 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
 			}
 			if !slices.ContainsFunc(doomed, func(other deletion) bool { return other.id == d.id }) {
-				doomed, plan = append(doomed, d), plan+"\n  "+line
+				doomed = append(doomed, d)
+				plan = plan + "\n  " + line
 			}
 		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
@@ -106,7 +107,8 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 		return deletion{}, "", err
 	}
 	for _, l := range chain {
-		s.Size, s.Depth = s.Size+l.Spec.GetSize(), s.Depth+1
+		s.Size = s.Size + l.Spec.GetSize()
+		s.Depth = s.Depth + 1
 	}
 	names, err := r.namesOf(ctx, s.Id)
 	return deletion{s.Id, names[s.Id]}, describeSnapshot(s, names[s.Id]), err
@@ -114,7 +116,8 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 
 func describeSnapshot(s *api.Snapshot, names []string) string {
 	line := fmt.Sprintf("%s in %s: %s, %s, from %s %s", s.Id, s.Namespace, english.Plural(int(s.Depth), "layer", ""), byteCount(s.Size), timeOf(s.CreatedUnixMs), labelList(s.Labels))
-	if line = strings.TrimSpace(line); len(names) > 0 {
+	line = strings.TrimSpace(line)
+	if len(names) > 0 {
 		line += ", called " + strings.Join(names, " and ")
 	}
 	return escapeLine(line)

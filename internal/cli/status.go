@@ -59,7 +59,8 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 	r.row("")
 	r.heading("NODE", "ZONE", "DUTY", "VERSION", "REPLICAS READY", "LAG")
 	for _, n := range nodes {
-		zone, duty := cmp.Or(n.Zone, "-"), cmp.Or(n.Duty, "in service")
+		zone := cmp.Or(n.Zone, "-")
+		duty := cmp.Or(n.Duty, "in service")
 		if n.Error != "" {
 			r.row(n.Url, zone, duty, styled{red, "no answer"}, "-", "-")
 			troubles = append(troubles, fmt.Errorf("node %s: %s", n.Url, n.Error))
@@ -68,7 +69,8 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 		troubles = append(troubles, problemsOf("node "+n.Url, n.Problems)...)
 		var ready, lag int64
 		for _, replica := range n.Replicas {
-			if lag = max(lag, replica.Lag); replica.Ready {
+			lag = max(lag, replica.Lag)
+			if replica.Ready {
 				ready++
 			} else {
 				troubles = append(troubles, fmt.Errorf("shard %d on %s: %s", replica.Shard, n.Url, cmp.Or(replica.Why, "it is catching up")))

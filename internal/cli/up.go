@@ -58,7 +58,8 @@ func runUp(ctx context.Context, o local.Options, out io.Writer) error {
 	// A local cluster is small, and somebody is watching it.
 	o.Configure = func(_ int, c *config.Node) {
 		c.Testing.Filler = isLab // for tidemark-lab bench --cluster
-		c.Collector.MarkRest, c.Collector.ReconcileRest = 10*time.Second, 10*time.Second
+		c.Collector.MarkRest = 10 * time.Second
+		c.Collector.ReconcileRest = 10 * time.Second
 	}
 	cluster, err := local.Start(ctx, o)
 	if ctx.Err() != nil && err != nil {

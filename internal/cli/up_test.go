@@ -154,7 +154,8 @@ func (u *upRun) restore(all saved) {
 
 func TestUpResumesHoweverItWasStopped(t *testing.T) {
 	t.Parallel()
-	dir, snapshots := t.TempDir(), saved{}
+	dir := t.TempDir()
+	snapshots := saved{}
 	u := startUp(t, dir, "--port", "0", "--shards", "2", "--stores", "2")
 	urls := u.URLs()
 	if len(urls) != 3 || len(u.Stores()) != 2 {
@@ -177,7 +178,8 @@ func TestUpResumesHoweverItWasStopped(t *testing.T) {
 		} else {
 			u.stop(signal)
 		}
-		if u = startUp(t, dir); !slices.Equal(u.URLs(), urls) {
+		u = startUp(t, dir)
+		if !slices.Equal(u.URLs(), urls) {
 			t.Fatalf("after %v, the nodes are %v and were %v", signal, u.URLs(), urls)
 		}
 		u.save(snapshots)

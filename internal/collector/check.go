@@ -123,7 +123,8 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 				Note(report, problem)
 			}
 		}
-		if after = last; after == nil {
+		after = last
+		if after == nil {
 			return view.Err()
 		}
 	}
@@ -132,7 +133,8 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 
 // Note adds a problem to a report.
 func Note(report *api.CheckResponse, problem string) {
-	if report.ProblemCount++; len(report.Problems) < examples {
+	report.ProblemCount++
+	if len(report.Problems) < examples {
 		report.Problems = append(report.Problems, problem)
 	}
 }
@@ -146,7 +148,8 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		return nil, view.Err()
 	}
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.GetCollectorResponse, error) {
-		s, n := tx.State, tx.State.Counts
+		s := tx.State
+		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
 			Paused: s.WhyPaused(), HorizonUnixMs: s.Horizon,
 			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),

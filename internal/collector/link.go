@@ -31,7 +31,8 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	}
 	if page.Last == 0 {
 		maps.DeleteFunc(u.failedAt, func(shard ids.Shard, _ uint64) bool { return !slices.Contains(u.down, shard) })
-		u.after, u.down = 0, nil
+		u.after = 0
+		u.down = nil
 		return 4 * pollInterval, view.Err()
 	}
 	u.after = page.Last

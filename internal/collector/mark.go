@@ -50,7 +50,8 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	next := page.Last
 	seen := m.unsaved + page.Seen
 	if page.Seen < m.Sizes.Page {
-		next, rest = 0, max(m.Config.MarkRest, pollInterval)
+		next = 0
+		rest = max(m.Config.MarkRest, pollInterval)
 	}
 	if m.after == 0 || next == 0 || seen >= checkpointEvery*m.Sizes.Page {
 		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
@@ -58,7 +59,8 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 		}
 		seen = 0
 	}
-	m.after, m.unsaved = next, seen
+	m.after = next
+	m.unsaved = seen
 	return rest, nil
 }
 
@@ -67,7 +69,8 @@ const examples = 100
 
 // DryRun marks every page, changes nothing, and says what would be reclaimed.
 func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error) {
-	report, garbage := &api.DryRunMarkResponse{}, inspect.Garbage{}
+	report := &api.DryRunMarkResponse{}
+	garbage := inspect.Garbage{}
 	view := c.Arbiter.Committed()
 	for after := uint64(0); ctx.Err() == nil; {
 		page := view.Mark(after, c.Sizes.Page)
@@ -81,7 +84,8 @@ func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error)
 				}
 			}
 		}
-		if after = page.Last; page.Seen < c.Sizes.Page {
+		after = page.Last
+		if page.Seen < c.Sizes.Page {
 			return report, view.Err()
 		}
 	}

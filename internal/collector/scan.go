@@ -123,7 +123,8 @@ func (w *bucketScan) shorten(bound uint64, layers []schema.Layer) uint64 {
 			}
 		}
 	}
-	if slices.Sort(rowless); len(rowless) > maxRowless {
+	slices.Sort(rowless)
+	if len(rowless) > maxRowless {
 		return rowless[maxRowless-1]
 	}
 	return bound

@@ -48,7 +48,8 @@ func (c command) run(ctx context.Context, s Suspect) (string, error) {
 	var out tail
 	cmd := exec.CommandContext(ctx, c[0], c[1:]...)
 	cmd.Env = append(os.Environ(), "FENCE_HOLDER="+s.Holder, "FENCE_HOST="+s.Host, "FENCE_BOOT_ID="+s.BootID)
-	cmd.Stdout, cmd.Stderr = &out, &out
+	cmd.Stdout = &out
+	cmd.Stderr = &out
 	// A script's children must not power a host off long after it was given up.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

@@ -24,7 +24,8 @@ func TestOnlyExitCodeZeroIsSuccess(t *testing.T) {
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		got := outcome(NewAgent(config.FenceAgent{Command: []string{"sh", "-c", script}})(ctx, suspect))
-		if cancel(); !strings.Contains(got, want) || len(got) > 1024 {
+		cancel()
+		if !strings.Contains(got, want) || len(got) > 1024 {
 			t.Errorf("%s gave %q, want %q", script, got, want)
 		}
 	}

@@ -173,7 +173,8 @@ func (w *Detector) machinesOf(view catalog.Committed, all []schema.Watched) map[
 func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (trusted []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now, late := w.clock.Monotonic(), 0
+	now := w.clock.Monotonic()
+	late := 0
 	heard := make(map[uint32]time.Duration, len(all)) // without the fenced
 	for holder, at := range w.heard {
 		if at >= w.looked { // it may be too new for the list
@@ -206,7 +207,8 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 	if outage || w.stalled(now) {
 		w.deaf = now
 	}
-	w.heard, w.looked = heard, now
+	w.heard = heard
+	w.looked = now
 	w.machines = machines
 	w.forgetOldProblems(now)
 	return trusted

@@ -85,7 +85,8 @@ func (f *fleet) failOver() {
 func (f *fleet) agent(_ context.Context, s Suspect) (string, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.asked = append(f.asked, s.Host); f.broken(s.Host) {
+	f.asked = append(f.asked, s.Host)
+	if f.broken(s.Host) {
 		return "", errors.New("no route to the BMC")
 	}
 	return "power is\x00\n off\xff", nil

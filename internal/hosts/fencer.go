@@ -44,7 +44,8 @@ func (f *Fencer) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			f.Detector.log.Warn("looking for holders to fence failed, and will be repeated", "error", err)
 		}
-		if rest = f.Detector.interval; ran > 0 {
+		rest = f.Detector.interval
+		if ran > 0 {
 			rest = f.Config.Rest
 		}
 	}

@@ -141,9 +141,11 @@ func ShardOf(id string) (Shard, bool) {
 
 // Check returns the shard of a well-formed ID of any kind.
 func Check(id string) (Shard, error) {
-	kind, size := byte('l'), shortBody
+	kind := byte('l')
+	size := shortBody
 	if id != "" && strings.IndexByte("sph", id[0]) >= 0 {
-		if kind = id[0]; kind != 's' {
+		kind = id[0]
+		if kind != 's' {
 			size = longBody
 		}
 	}

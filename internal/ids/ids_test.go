@@ -43,8 +43,10 @@ func TestATypoNamesNothing(t *testing.T) {
 
 func TestOnlyTheSecretSignsAHolder(t *testing.T) {
 	h := SignHolder([]byte("secret"), 1, 5)
-	moved, renumbered := h, h
-	moved.Home, renumbered.Number = 2, 6
+	moved := h
+	renumbered := h
+	moved.Home = 2
+	renumbered.Number = 6
 	if !h.SignedBy([]byte("secret")) || h.SignedBy([]byte("other")) || moved.SignedBy([]byte("secret")) || renumbered.SignedBy([]byte("secret")) {
 		t.Error("the signature does not bind the secret, the home and the number")
 	}

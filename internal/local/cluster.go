@@ -77,7 +77,8 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if o.Dir == "" {
 		return nil, errors.New("name a directory for the cluster")
 	}
-	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+	o.Dir, err = filepath.Abs(o.Dir)
+	if err != nil {
 		return nil, err
 	}
 	if o.Binary == "" {
@@ -89,7 +90,8 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c := &Cluster{options: o, ports: ports{}}
-	if c.lock, err = dirs.Lock(o.Dir, "a running cluster"); err != nil {
+	c.lock, err = dirs.Lock(o.Dir, "a running cluster")
+	if err != nil {
 		return nil, err
 	}
 	if err := checkOwnDirectory(o.Dir); err != nil {
@@ -105,7 +107,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.withdraw(); err != nil { // left by a cluster that was killed
 		return err
 	}
-	if c.plan, err = makePlan(c.options, c.ports); err != nil {
+	c.plan, err = makePlan(c.options, c.ports)
+	if err != nil {
 		return err
 	}
 	if err := c.prepare(); err != nil {
@@ -134,7 +137,8 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 		settings := config.LocalStore{Listen: p.Listen, Dir: p.Dir, Bucket: bucket, AccessKey: c.plan.AccessKey, SecretKey: c.plan.SecretKey}
-		settings.HostAccessKey, settings.HostSecretKey = c.plan.HostAccessKey, c.plan.HostSecretKey
+		settings.HostAccessKey = c.plan.HostAccessKey
+		settings.HostSecretKey = c.plan.HostSecretKey
 		if err := settings.Save(p.Config); err != nil {
 			return err
 		}
@@ -180,7 +184,8 @@ func (c *Cluster) describe(name, command, readyPath string, port int) (_ *Proces
 	ready := p.URL + readyPath
 	p.probe = func(ctx context.Context) error { return probe(ctx, c.admin, ready) }
 	if c.options.Front != nil {
-		if p.URL, err = c.options.Front(name, p.Listen); err != nil {
+		p.URL, err = c.options.Front(name, p.Listen)
+		if err != nil {
 			return nil, fmt.Errorf("put a proxy before %s: %w", name, err)
 		}
 	}
@@ -197,8 +202,11 @@ func (c *Cluster) appendNode(port int) error {
 }
 
 func (c *Cluster) configureNode(i int, join []string) error {
-	p, settings := c.nodes[i], config.Default()
-	settings.URL, settings.Listen, settings.Dir = p.URL, p.Listen, p.Dir
+	p := c.nodes[i]
+	settings := config.Default()
+	settings.URL = p.URL
+	settings.Listen = p.Listen
+	settings.Dir = p.Dir
 	settings.MasterKey = c.MasterKey()
 	if c.plan.Secure {
 		settings.Credential = c.credential(certs.Node)
@@ -208,7 +216,8 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)
 	}
-	if settings.Engine = c.plan.engine(); settings.Engine == config.EnginePostgres {
+	settings.Engine = c.plan.engine()
+	if settings.Engine == config.EnginePostgres {
 		settings.Postgres.URL = c.DatabaseURL(c.databases[0])
 	}
 	if c.options.Configure != nil {

@@ -47,7 +47,8 @@ func TestTheLifeOfAProcess(t *testing.T) {
 
 	for _, end := range []func(){p.Kill, p.Stop, func() { p.Freeze(); p.Stop() }} {
 		pid := p.PID()
-		if end(); p.Running() || syscall.Kill(pid, 0) == nil {
+		end()
+		if p.Running() || syscall.Kill(pid, 0) == nil {
 			t.Fatal("the process is still there")
 		}
 		must(t, p.Start(), p.Ready(ctx))
@@ -55,7 +56,8 @@ func TestTheLifeOfAProcess(t *testing.T) {
 	must(t, p.Crashes()...)
 
 	must(t, syscall.Kill(p.PID(), syscall.SIGKILL))
-	if <-p.Done(); len(p.Crashes()) != 1 {
+	<-p.Done()
+	if len(p.Crashes()) != 1 {
 		t.Errorf("got %v, want one crash", p.Crashes())
 	}
 }

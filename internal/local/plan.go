@@ -111,7 +111,8 @@ func newPlan(o Options, held ports) (plan, error) {
 		p.NodePorts = append(p.NodePorts, p.port(1+i))
 	}
 	if o.Engine == config.EnginePostgres {
-		p.DatabasePorts, p.Password = make([]int, localpg.Servers), rand.Text()
+		p.DatabasePorts = make([]int, localpg.Servers)
+		p.Password = rand.Text()
 	}
 	if err := p.reserve(held); err != nil {
 		return plan{}, fmt.Errorf("%w; stop the process that has it, or choose another --port", err)
@@ -142,7 +143,8 @@ func (p plan) port(offset int) int {
 func (p plan) reserve(held ports) (err error) {
 	for _, list := range [][]int{p.StorePorts, p.NodePorts, p.DatabasePorts} {
 		for i := range list {
-			if list[i], err = held.take(list[i]); err != nil {
+			list[i], err = held.take(list[i])
+			if err != nil {
 				return err
 			}
 		}

@@ -23,17 +23,20 @@ func (held ports) take(port int) (int, error) {
 	}
 	// The kernel's own choice would be in the range that it also uses for
 	// outgoing connections, and one of those could keep a node from restarting.
-	low, high := 10000, 32768
+	low := 10000
+	high := 32768
 	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		var first int
 		if _, err := fmt.Sscan(string(text), &first); err == nil && first > 4096 {
-			low, high = min(low, first/2), first
+			low = min(low, first/2)
+			high = first
 		}
 	}
 	var err error
 	for range 1000 {
 		port = low + rand.IntN(high-low)
-		if err = held.reserve(port); err == nil {
+		err = held.reserve(port)
+		if err == nil {
 			return port, nil
 		}
 	}

@@ -21,7 +21,8 @@ func (c *Cluster) prepareDatabases() error {
 		if i > 0 {
 			settings.Primary = c.databases[0].Listen
 		}
-		p.URL, p.forks = "postgres://"+p.Listen, true
+		p.URL = "postgres://" + p.Listen
+		p.forks = true
 		p.probe = func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 			defer cancel()

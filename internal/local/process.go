@@ -86,7 +86,8 @@ func (p *Process) spawn() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	cmd.Env = p.environment
 	if cmd.Env == nil {
 		// Such variables are meant for another node, and would override the files of these.

@@ -42,7 +42,8 @@ func (c *Cluster) prepareCredentials() (err error) {
 		return err
 	}
 	for _, o := range []certs.Order{{Role: certs.Node, Name: "127.0.0.1"}, {Role: certs.Admin, Name: "local"}} {
-		if _, err = os.Stat(c.credential(o.Role)); errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(c.credential(o.Role))
+		if errors.Is(err, fs.ErrNotExist) {
 			_, err = certs.Issue(c.Authority(), o, c.credential(o.Role))
 		}
 		if err != nil {

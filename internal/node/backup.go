@@ -23,7 +23,8 @@ func (n *node) watchGeneration(ctx context.Context) error {
 	for clock.Sleep(ctx, generationInterval) {
 		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := n.layers.CheckGeneration(ask)
-		if cancel(); errors.Is(err, store.ErrForeign) {
+		cancel()
+		if errors.Is(err, store.ErrForeign) {
 			return err
 		}
 	}

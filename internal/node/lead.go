@@ -38,7 +38,8 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 			n.log.Warn("the epoch has ended", "shard", id, "error", err)
 			n.noteEpochError(id, err)
 		}
-		if interval = min(2*interval+10*time.Millisecond, time.Second); time.Since(began) > time.Second {
+		interval = min(2*interval+10*time.Millisecond, time.Second)
+		if time.Since(began) > time.Second {
 			interval = 0
 		}
 	}

@@ -72,7 +72,8 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return fmt.Errorf("dir: %w", err)
 	}
 	defer lock.Close()
-	if n.layers, err = openRepository(ctx, c, log); err != nil {
+	n.layers, err = openRepository(ctx, c, log)
+	if err != nil {
 		return err
 	}
 	if err := n.openKeyring(ctx); err != nil {

@@ -16,7 +16,8 @@ func (n *node) loadCredential() (err error) {
 	if n.config.Credential == "" {
 		return nil
 	}
-	if n.credential, err = certs.Load(n.config.Credential); err != nil {
+	n.credential, err = certs.Load(n.config.Credential)
+	if err != nil {
 		return err
 	}
 	return n.credential.Serves(n.config.Host())

@@ -59,16 +59,21 @@ func (r *rounds) step(ctx context.Context) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if r.next = reply.Next; len(r.next) > 0 {
+	r.next = reply.Next
+	if len(r.next) > 0 {
 		return false, nil
 	}
-	if r.round = slices.Insert(r.round, 0, reply); r.shard > 0 {
+	r.round = slices.Insert(r.round, 0, reply)
+	if r.shard > 0 {
 		r.shard--
 		return false, nil
 	}
 	// The stamps are durable, so a change shows even if its page was repeated, or was somebody else's.
 	same := slices.EqualFunc(r.last, r.round, func(a, b *api.RecoverShardResponse) bool { return a.Version == b.Version })
-	r.last, r.round, r.shard, r.count = r.round, nil, reply.Shards-1, r.count+1
+	r.last = r.round
+	r.round = nil
+	r.shard = reply.Shards - 1
+	r.count = r.count + 1
 	if same && len(r.last) == int(reply.Shards) {
 		return r.finish(ctx)
 	} else if r.count%maxRounds == 0 {

@@ -243,7 +243,8 @@ func (p *pair) request(parent string) *api.AddLayersRequest {
 
 // parent returns a sealed layer that nothing keeps.
 func (p *pair) parent() string {
-	ctx, s := p.t.Context(), p.shards[0]
+	ctx := p.t.Context()
+	s := p.shards[0]
 	hold := must(s.AddForwarded(ctx, &api.AddForwardedRequest{Request: p.request("")})).Hold // so that it stays there
 	must(s.Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
 	must(s.Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
@@ -292,7 +293,8 @@ func TestAForcedShardNeitherGrantsNorResumesUntilItIsSettled(t *testing.T) {
 	}
 	must(p.child("")) // the other shard goes on
 	p.recoverShards()
-	if p.parent(); p.collect() > 0 {
+	p.parent()
+	if p.collect() > 0 {
 		t.Error("it did not wait for the operator")
 	}
 }
@@ -311,7 +313,8 @@ func TestAForcedShardRegainsTheHoldsOfLinks(t *testing.T) {
 		p.do(0, recovery.FinishScan)
 		p.do(0, (*catalog.Tx).AdvanceHorizon)
 		p.recoverShards()
-		if p.resume(); p.collect() != 1 {
+		p.resume()
+		if p.collect() != 1 {
 			t.Errorf("after %v, %d layers were condemned, and one has no child", wait, p.collect())
 		}
 	}
@@ -365,7 +368,8 @@ func TestARevivedLinkOutlastsItsOldRelease(t *testing.T) {
 }
 
 func TestALinkWhoseParentLostItsSealPinsAgainOnceItIsSealed(t *testing.T) {
-	p, ctx := newPair(t), t.Context()
+	p := newPair(t)
+	ctx := t.Context()
 	hold := must(p.shards[0].AddLayers(ctx, p.request(""))).Hold
 	force := p.remember(0)
 	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
@@ -397,7 +401,8 @@ func TestAForgottenLinkKeepsItsParentUntilTheResume(t *testing.T) {
 }
 
 func TestANameKeepsItsSnapshotOrGoesWithIt(t *testing.T) {
-	p, ctx := newPair(t), t.Context()
+	p := newPair(t)
+	ctx := t.Context()
 	beforeTheSnapshot := p.remember(1)
 	snapshot := p.publish(must(p.child("")))
 	beforeTheStamp := p.remember(1)
@@ -433,7 +438,8 @@ func TestAFenceThatAnyShardHasIsKept(t *testing.T) {
 
 func TestNoForcedStartGivesTwoHostsOneID(t *testing.T) {
 	p := newPair(t)
-	force, seen := p.remember(0), map[uint32]bool{}
+	force := p.remember(0)
+	seen := map[uint32]bool{}
 	for range 3 { // each time to the same log
 		number := must(ids.ParseHolder(p.register("newcomer"))).Number
 		if seen[number] {
@@ -445,7 +451,8 @@ func TestNoForcedStartGivesTwoHostsOneID(t *testing.T) {
 }
 
 func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
-	p, ctx := newPair(t), t.Context()
+	p := newPair(t)
+	ctx := t.Context()
 	force := p.remember(0)
 	p.holder = p.register("forgotten")
 	force()

@@ -63,7 +63,8 @@ func (s *Shard) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) 
 	}
 	var next []byte
 	if req.Repair {
-		if next, err = s.repair(ctx, req.From); err != nil {
+		next, err = s.repair(ctx, req.From)
+		if err != nil {
 			return nil, fmt.Errorf("settling shard %d: %v", s.ID, err)
 		}
 	}
@@ -92,7 +93,8 @@ func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error
 		return nil, err
 	}
 	page, err := decide(ctx, s, func(tx *catalog.Tx) (recovery.RepairPage, error) {
-		if registry.LearnShards(tx, shards); !tx.State.Recovery.Scanned() {
+		registry.LearnShards(tx, shards)
+		if !tx.State.Recovery.Scanned() {
 			return recovery.RepairPage{}, errors.New("it is still comparing its rows with the bucket")
 		}
 		return recovery.Repair(tx, from, s.Batch), nil

@@ -120,7 +120,8 @@ func (g *orphanHoldSweeper) step(ctx context.Context) (time.Duration, error) {
 		g.afterHolder = holders[len(holders)-1]
 		return 0, g.send(ctx, &api.ResyncRequest{Holders: holders})
 	}
-	g.afterLink, g.afterHolder = 0, 0
+	g.afterLink = 0
+	g.afterHolder = 0
 	return max(g.Config.ReconcileRest, idleInterval), view.Err()
 }
 

@@ -28,9 +28,11 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 	var chain []*api.Layer
 	switch r := reply.(type) {
 	case *api.PinResponse:
-		chain, reply = r.Chain, &api.PinResponse{Hold: r.Hold, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey}
+		chain = r.Chain
+		reply = &api.PinResponse{Hold: r.Hold, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey}
 	case *api.GetSnapshotResponse:
-		chain, reply = r.Chain, &api.GetSnapshotResponse{Snapshot: r.Snapshot}
+		chain = r.Chain
+		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot}
 	}
 	b, err := protojson.MarshalOptions{}.MarshalAppend(b, reply.(proto.Message))
 	if err != nil || len(chain) == 0 {
@@ -38,7 +40,8 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 	}
 	b = append(member(b[:len(b)-1], "chain"), '[')
 	for _, l := range chain {
-		if b, err = appendLayer(b, l); err != nil {
+		b, err = appendLayer(b, l)
+		if err != nil {
 			return nil, err
 		}
 		b = append(b, ',')
@@ -48,7 +51,8 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 
 // appendLayer leaves any but a usual layer to protojson.
 func appendLayer(b []byte, l *api.Layer) ([]byte, error) {
-	spec, get := l.Spec, l.Transfer
+	spec := l.Spec
+	get := l.Transfer
 	if spec.GetSize() == 0 || spec.PartSize != 0 || len(get.GetHeaders()) > 0 || !verbatim(spec.Kind) || !verbatim(get.GetUrl()) {
 		return protojson.MarshalOptions{}.MarshalAppend(b, l)
 	}

@@ -60,7 +60,8 @@ func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageTok
 	var at uint64
 	number, after, dotted := strings.Cut(pageToken, ".")
 	if pageToken != "" {
-		if at, err = strconv.ParseUint(number, 10, 16); err != nil || !dotted {
+		at, err = strconv.ParseUint(number, 10, 16)
+		if err != nil || !dotted {
 			return nil, "", api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
 		}
 	}
@@ -69,7 +70,8 @@ func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageTok
 		if len(items) < size {
 			var page []T
 			page, after, err = list(uint32(at), int32(size-len(items)), after)
-			if items = append(items, page...); after == "" {
+			items = append(items, page...)
+			if after == "" {
 				continue
 			}
 		}

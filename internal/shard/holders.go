@@ -16,7 +16,8 @@ import (
 // RegisterHost returns the holder for one boot of a host. It runs on shard 0.
 func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
 	f := newForm("register")
-	host, boot := f.text("host", req.Host, 1, maxName), f.text("boot_id", req.BootId, 1, maxName)
+	host := f.text("host", req.Host, 1, maxName)
+	boot := f.text("boot_id", req.BootId, 1, maxName)
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -66,7 +67,8 @@ func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.
 // the holder (I9).
 func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
 	f := newForm("fence")
-	holder, reason := field(f, "holder", req.Holder, ids.ParseHolder), f.text("reason", req.Reason, 0, maxText)
+	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	reason := f.text("reason", req.Reason, 0, maxText)
 	if f.err != nil {
 		return nil, f.err
 	}

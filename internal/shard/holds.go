@@ -109,7 +109,8 @@ func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx
 // ListShardHolds lists a holder's holds on this shard. The scan may wade through
 // many that have ended, so it comes after the commit, where no grant waits for it.
 func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
-	f, req := newForm("list"), shardReq.Request
+	f := newForm("list")
+	req := shardReq.Request
 	holder := field(f, "holder", req.GetHolder(), ids.ParseHolder)
 	after := optional(f, "page_token", req.GetPageToken(), ids.ParseHold)
 	size := f.pageSize(req.GetPageSize())
@@ -119,7 +120,8 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if issued, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.Issued(holder), nil }); !issued {
 		return nil, cmp.Or[error](err, schema.UnknownHolder)
 	}
-	view, reply := s.Arbiter.Committed(), &api.ListHoldsResponse{}
+	view := s.Arbiter.Committed()
+	reply := &api.ListHoldsResponse{}
 	holds, more := view.PageOfHolds(holder.Number, after.Serial, size)
 	if more {
 		reply.NextPageToken = holds[len(holds)-1].ID.String()

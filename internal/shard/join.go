@@ -40,7 +40,8 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		}
 		if len(page.Fenced) == 0 {
 			return do(func(tx *catalog.Tx) {
-				if registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs); page.GoneBack {
+				registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs)
+				if page.GoneBack {
 					recovery.NoteGoingBack(tx)
 				}
 			})

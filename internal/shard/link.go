@@ -47,7 +47,8 @@ func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.L
 		if !pending || attempt == attempts {
 			return result, err
 		}
-		if last, err = s.askForLink(ctx, need.LinkPin); err != nil {
+		last, err = s.askForLink(ctx, need.LinkPin)
+		if err != nil {
 			// The link's own reason must not pass for the request's.
 			return result, fmt.Errorf("linking to %v: %v", need.Parent, err)
 		}

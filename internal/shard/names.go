@@ -28,7 +28,8 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	if req.Expected != nil {
 		naming.From = new(optional(f, "expected", *req.Expected, ids.ParseSnapshot))
 	}
-	if naming.Request = f.fingerprint(req.Token); f.err != nil {
+	naming.Request = f.fingerprint(req.Token)
+	if f.err != nil {
 		return nil, f.err
 	}
 	var last names.Prepared
@@ -91,8 +92,10 @@ func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetN
 // ListNames runs on shard 0. A page token is the last name that it returned.
 func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
 	f := newForm("list")
-	prefix, of := f.text("prefix", req.Prefix, 0, maxName), optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
-	after, size := optional(f, "page_token", req.PageToken, ids.ParseName), f.pageSize(req.PageSize)
+	prefix := f.text("prefix", req.Prefix, 0, maxName)
+	of := optional(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	after := optional(f, "page_token", req.PageToken, ids.ParseName)
+	size := f.pageSize(req.PageSize)
 	if f.err != nil {
 		return nil, f.err
 	}

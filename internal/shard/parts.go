@@ -47,7 +47,8 @@ func (f *form) checkParts(layers []*api.LayerSpec, specs []schema.Spec) {
 	total := 0
 	for i, spec := range specs {
 		declared := len(layers[i].GetPartSha256())
-		if total += declared; declared == 0 && spec.PartShift == 0 {
+		total += declared
+		if declared == 0 && spec.PartShift == 0 {
 			continue
 		}
 		if sums := partSums(layers[i]); spec.PartShift == 0 || len(sums) != parts.Count(spec.Size, spec.PartSize()) {

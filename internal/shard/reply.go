@@ -41,16 +41,21 @@ func (s *Shard) packedReply(chain []schema.Entry) *api.PackedChain {
 	for i, e := range chain {
 		kind := slices.Index(p.KindNames, e.Spec.Kind)
 		if kind < 0 {
-			kind, p.KindNames = len(p.KindNames), append(p.KindNames, e.Spec.Kind)
+			kind = len(p.KindNames)
+			p.KindNames = append(p.KindNames, e.Spec.Kind)
 		}
-		p.Shards[i], p.Serials[i], p.Kinds[i], p.Sizes[i] = uint32(e.ID.Shard), int64(e.ID.Serial-last), uint32(kind), e.Spec.Size
+		p.Shards[i] = uint32(e.ID.Shard)
+		p.Serials[i] = int64(e.ID.Serial - last)
+		p.Kinds[i] = uint32(kind)
+		p.Sizes[i] = e.Spec.Size
 		if e.Spec.PartShift != 0 {
 			if p.PartSizes == nil {
 				p.PartSizes = make([]int64, n)
 			}
 			p.PartSizes[i] = e.Spec.PartSize()
 		}
-		p.Sha256S, last = append(p.Sha256S, e.Spec.SHA256[:]...), e.ID.Serial
+		p.Sha256S = append(p.Sha256S, e.Spec.SHA256[:]...)
+		last = e.ID.Serial
 	}
 	return p
 }
@@ -59,7 +64,8 @@ func (s *Shard) packedReply(chain []schema.Entry) *api.PackedChain {
 func sealedLayers(chain []schema.Entry) []schema.Layer {
 	layers := make([]schema.Layer, len(chain))
 	for i, e := range chain {
-		if layers[i] = (schema.Layer{ID: e.ID, Spec: e.Spec, State: schema.Sealed}); i > 0 {
+		layers[i] = (schema.Layer{ID: e.ID, Spec: e.Spec, State: schema.Sealed})
+		if i > 0 {
 			layers[i].Parent = chain[i-1].ID
 		}
 	}

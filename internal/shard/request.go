@@ -102,7 +102,8 @@ func (f *form) specs(layers []*api.LayerSpec) []schema.Spec {
 	specs := make([]schema.Spec, len(layers))
 	for i, l := range layers {
 		specs[i] = schema.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
-		if specs[i].PartShift = f.partShift(l); specs[i].PartShift != 0 {
+		specs[i].PartShift = f.partShift(l)
+		if specs[i].PartShift != 0 {
 			f.seen = binary.AppendVarint(f.seen, -l.GetPartSize()) // negative, so that it cannot pass for a size
 		}
 		sum, err := hex.DecodeString(l.GetSha256())

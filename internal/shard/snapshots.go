@@ -152,7 +152,8 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		missing  bool
 	}
 	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
-		if w.snapshot, err = tx.Snapshot(id); err == nil {
+		w.snapshot, err = tx.Snapshot(id)
+		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
 			w.missing = !tx.Whole(tx.State, w.snapshot.Head)
 		}
@@ -169,7 +170,8 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 // ListShardSnapshots lists a namespace's snapshots on this shard. A page is
 // too many reads for a decision, so it is read after an empty commit.
 func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	f, req := newForm("list"), shardReq.Request
+	f := newForm("list")
+	req := shardReq.Request
 	query := names.Query{
 		Namespace: f.namespace(req.GetNamespace()),
 		Labels:    f.labels(req.GetLabels()),
@@ -213,7 +215,8 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 		var chain []schema.Entry
 		if req.GetSizes() {
 			sizing := s.Arbiter.Committed()
-			if chain = sizing.Chain(snapshot.Head); sizing.Err() != nil {
+			chain = sizing.Chain(snapshot.Head)
+			if sizing.Err() != nil {
 				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
 					return nil, sizing.Err()
 				}
@@ -223,7 +226,8 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 		listed := snapshotReply(snapshot)
 		listed.Missing = missing
 		for _, e := range chain {
-			listed.Size, listed.Depth = listed.Size+e.Spec.Size, listed.Depth+1
+			listed.Size = listed.Size + e.Spec.Size
+			listed.Depth = listed.Depth + 1
 		}
 		reply.Snapshots = append(reply.Snapshots, listed)
 	}

@@ -21,7 +21,8 @@ const (
 // ReadReferences reads some layers and their references.
 func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
-		f, reply := newForm("keepers"), &api.ReadReferencesResponse{}
+		f := newForm("keepers")
+		reply := &api.ReadReferencesResponse{}
 		for _, id := range req.Layers {
 			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer)))
 		}
@@ -33,7 +34,8 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.Refer
 	k := inspect.ReadReferences(view.View, id, maxReferences)
 	reply := &api.References{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
 	if l, err := view.Layer(id); err == nil {
-		if reply.Relative.Layer = s.layerReply(l); l.State >= schema.Condemned {
+		reply.Relative.Layer = s.layerReply(l)
+		if l.State >= schema.Condemned {
 			reply.Relative.Deletion = deletionReply(inspect.DeletionOf(&l))
 		}
 	}
@@ -64,7 +66,8 @@ func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.
 // ReadHolders reads holders by number, or the suspects. It runs on shard 0.
 func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
-		numbers, reply := req.Numbers, &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
+		numbers := req.Numbers
+		reply := &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
 		if req.Suspects {
 			numbers = inspect.Suspects(view.View)
 			reply.Suspects = int64(len(numbers))

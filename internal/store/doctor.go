@@ -40,7 +40,8 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 		return []Finding{{"the store's URL", err}}
 	}
 	e := &examination{s3: bucket.(*s3), key: "tidemark/doctor/" + rand.Text(), data: []byte(rand.Text())}
-	e.spare, e.sum = e.key+"-spare", sha256.Sum256(e.data)
+	e.spare = e.key + "-spare"
+	e.sum = sha256.Sum256(e.data)
 	if err := e.upload(ctx, e.key, e.data, http.StatusOK); err != nil {
 		return []Finding{{"a presigned PUT works", e.explain(err)}}
 	}

@@ -52,7 +52,8 @@ func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	l, founders := NewLayers(m.Repository, buckets), m.Founders
+	l := NewLayers(m.Repository, buckets)
+	founders := m.Founders
 	for ; ; l.generation++ {
 		next, err := l.readRestore(ctx, l.generation+1)
 		if errors.Is(err, ErrMissing) {
@@ -147,7 +148,8 @@ func (l *Layers) under(ctx context.Context, prefix string) (names []string, err 
 	for after := ""; ; {
 		objects, more, err := l.buckets[0].List(ctx, prefix, after)
 		for _, o := range objects {
-			names, after = append(names, strings.TrimPrefix(o.Key, prefix)), o.Key
+			names = append(names, strings.TrimPrefix(o.Key, prefix))
+			after = o.Key
 		}
 		if err != nil || !more {
 			return names, err

@@ -54,7 +54,8 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 			return nil, err
 		}
 		if i == 0 {
-			if layers, founders, err = Find(ctx, buckets); err != nil {
+			layers, founders, err = Find(ctx, buckets)
+			if err != nil {
 				return nil, err
 			}
 			if !slices.Equal(founders, m.Founders) {

@@ -139,7 +139,8 @@ func (n *testNode) wantRefusals(errs map[string]error) {
 
 func (n *testNode) wantNoLayerTouched() {
 	n.t.Helper()
-	ctx, layer := n.t.Context(), layerOfSize(1)
+	ctx := n.t.Context()
+	layer := layerOfSize(1)
 	errs := map[string]error{
 		"an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
 		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Revoke(ctx, "x", "y"),
@@ -154,7 +155,8 @@ func (n *testNode) wantNoLayerTouched() {
 
 func TestNothingIsTrustedUntilAllBucketsAreChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second := newMemoryBucket(), newMemoryBucket()
+		first := newMemoryBucket()
+		second := newMemoryBucket()
 		repository := found(t, first, second)
 		first.readOnly = true
 		n := startNode(t, repository, first, second)
@@ -271,7 +273,8 @@ func TestFalse404sStopNoNode(t *testing.T) {
 
 func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second := newMemoryBucket(), newMemoryBucket()
+		first := newMemoryBucket()
+		second := newMemoryBucket()
 		repository := found(t, first, second)
 		running := startNode(t, repository, first, second)
 		layer := ids.Layer{Serial: 1}

@@ -129,7 +129,8 @@ func (s *s3) Session() Session { return s.credentials.session() }
 func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
 	buckets = make([]Bucket, len(stores))
 	for i, s := range stores {
-		if buckets[i], err = NewS3(s); err != nil {
+		buckets[i], err = NewS3(s)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -317,7 +318,8 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 		if info.Err != nil {
 			return nil, false, s.failed("list", prefix, info.Err)
 		}
-		if objects = append(objects, Object{Key: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size, Written: info.LastModified.UnixMilli()}); len(objects) == pageSize {
+		objects = append(objects, Object{Key: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size, Written: info.LastModified.UnixMilli()})
+		if len(objects) == pageSize {
 			return objects, true, nil
 		}
 	}

@@ -87,7 +87,8 @@ func TestCurlCanTransfer(t *testing.T) {
 	}
 	// Above 1 MiB, curl waits for "100 Continue".
 	for _, size := range []int{0, 100, 2 << 20} {
-		path, data := filepath.Join(t.TempDir(), "layer"), make([]byte, size)
+		path := filepath.Join(t.TempDir(), "layer")
+		data := make([]byte, size)
 		rand.Read(data)
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
@@ -110,8 +111,10 @@ func TestCurlCanTransfer(t *testing.T) {
 func TestAWrongBucketDecidesNothing(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{StoresOnly: true})
 	right := cluster.Buckets()[0]
-	noBucket, noRight := right, right
-	noBucket.Bucket, noRight.SecretKey = "absent", "wrong"
+	noBucket := right
+	noRight := right
+	noBucket.Bucket = "absent"
+	noRight.SecretKey = "wrong"
 
 	storetest.WantUndecided(t.Context(), t, connect(t, noBucket))
 	storetest.WantUndecided(t.Context(), t, connect(t, noRight))

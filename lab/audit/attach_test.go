@@ -29,7 +29,8 @@ const nbdRead, nbdWrite, nbdTrim, nbdWriteZeroes = 0, 1, 4, 6
 func (n nbd) put(values ...any) (err error) {
 	var message []byte
 	for _, v := range values {
-		if message, err = binary.Append(message, binary.BigEndian, v); err != nil {
+		message, err = binary.Append(message, binary.BigEndian, v)
+		if err != nil {
 			return err
 		}
 	}
@@ -38,7 +39,8 @@ func (n nbd) put(values ...any) (err error) {
 }
 
 func dialNBD(socket, export string, deadline time.Time) (n nbd, err error) {
-	if n.Conn, err = net.Dial("unix", socket); err != nil {
+	n.Conn, err = net.Dial("unix", socket)
+	if err != nil {
 		return n, err
 	}
 	const noZeroes, exportName = uint32(3), uint32(1)
@@ -54,7 +56,8 @@ func (n nbd) do(command uint16, from uint64, length int) ([]byte, error) {
 		Magic, Error uint32
 		Cookie       uint64
 	}
-	data, payload := make([]byte, length), []byte{}
+	data := make([]byte, length)
+	payload := []byte{}
 	if command == nbdWrite {
 		payload = data
 	}
@@ -84,11 +87,13 @@ func TestAttach(t *testing.T) {
 
 // attach ends with Ctrl-C, or with the host's fence.
 func (a *audit) attach(fenced bool) {
-	holder, l := a.register("attached"+token(), "1"), a.newLineage(false)
+	holder := a.register("attached"+token(), "1")
+	l := a.newLineage(false)
 	l.stored = fenced
 	for range 1 + rand.N(5) {
 		before := l.snapshot
-		if l.push(nil); before != "" {
+		l.push(nil)
+		if before != "" {
 			a.remove(before)
 		}
 	}
@@ -101,7 +106,8 @@ func (a *audit) attach(fenced bool) {
 	_, socket, _ := strings.Cut(strings.TrimSpace(uri), "socket=")
 	deadline, _ := a.ctx.Deadline()
 	disk, err := dialNBD(socket, "memory", deadline)
-	if a.local(err); err != nil {
+	a.local(err)
+	if err != nil {
 		return
 	}
 	defer disk.Close()

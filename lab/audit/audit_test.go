@@ -89,7 +89,8 @@ func (a *audit) judge(t *testing.T, work ...string) {
 	violations := 0
 	for _, rule := range rules {
 		broken := rule.check(r)
-		if violations += len(broken); len(broken) > 0 {
+		violations += len(broken)
+		if len(broken) > 0 {
 			t.Errorf("%s: broken %d times, first by %v", rule.name, len(broken), broken[:min(10, len(broken))])
 		}
 	}
@@ -122,7 +123,8 @@ func (a *audit) start(t *testing.T, o local.Options) {
 	also := o.Configure
 	o.Nodes, o.Shards, o.Configure = 3, 3, func(i int, c *config.Node) {
 		c.CacheMiB = 32
-		c.Collector.MarkRest, c.Collector.ReconcileRest = 2*time.Second, 2*time.Second
+		c.Collector.MarkRest = 2 * time.Second
+		c.Collector.ReconcileRest = 2 * time.Second
 		if also != nil {
 			also(i, c)
 		}
@@ -139,7 +141,8 @@ func (a *audit) start(t *testing.T, o local.Options) {
 // join starts the clock.
 func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 	var err error
-	if a.https, err = presenting(credential); err != nil {
+	a.https, err = presenting(credential)
+	if err != nil {
 		t.Fatal(err)
 	}
 	a.file, a.credential, a.dir, a.nodes, a.began = file, credential, t.TempDir(), file.URLs(), time.Now()
@@ -172,7 +175,8 @@ func (a *audit) repeat(interval time.Duration, work func()) {
 
 func (a *audit) until(done func() bool) bool {
 	for !done() {
-		if time.Sleep(50 * time.Millisecond); a.ctx.Err() != nil {
+		time.Sleep(50 * time.Millisecond)
+		if a.ctx.Err() != nil {
 			return false
 		}
 	}

@@ -17,7 +17,8 @@ import (
 // tryTheStore does all that a host can with its URLs, which the nodes' key has
 // signed, and with the hosts' own key. A published layer must stay as it was.
 func (a *audit) tryTheStore() {
-	holder, content := a.register("vandal", "1"), token()
+	holder := a.register("vandal", "1")
+	content := token()
 	var victim, spare, vm granted
 	a.must("AddLayers", fields{"token": token(), "holder": holder, "presign": true, "layers": []fields{spec(content)}}, &victim)
 	put := victim.Layers[0].Transfer
@@ -25,7 +26,9 @@ func (a *audit) tryTheStore() {
 	a.must("Seal", fields{"layer": victim.Hold.Layer}, nil)
 	a.must("Pin", fields{"token": token(), "holder": holder, "layer": victim.Hold.Layer, "presign": true}, &vm)
 	a.must("AddLayers", fields{"token": token(), "holder": holder, "presign": true, "layers": []fields{spec(content)}}, &spare)
-	get, open, bucket := vm.Chain[0].Transfer, spare.Layers[0].Transfer, a.file.Store.Bucket
+	get := vm.Chain[0].Transfer
+	open := spare.Layers[0].Transfer
+	bucket := a.file.Store.Bucket
 
 	nodes, err := s3Client(a.file.Store.Store)
 	a.local(err)

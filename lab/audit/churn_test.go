@@ -79,7 +79,8 @@ func (a *audit) newChurn() *churn {
 			c.templates = append(c.templates, s)
 		}
 	}
-	c.live, c.dead = slices.Clone(c.templates), slices.Clone(c.templates)
+	c.live = slices.Clone(c.templates)
+	c.dead = slices.Clone(c.templates)
 	return c
 }
 
@@ -142,7 +143,8 @@ func (c *churn) doom() saved {
 	defer c.mu.Unlock()
 	i := rand.N(len(c.live))
 	s := c.live[i]
-	if c.dead = append(c.dead[max(0, len(c.dead)-31):], s); len(c.live) > 1 {
+	c.dead = append(c.dead[max(0, len(c.dead)-31):], s)
+	if len(c.live) > 1 {
 		c.live = slices.Delete(c.live, i, i+1)
 	}
 	return s
@@ -219,12 +221,15 @@ func (j *job) ask(e event, method string, req fields) (granted, bool) {
 	if rand.N(40) == 0 {
 		made = made.Add(rand.N(20*time.Second) - 10*time.Second - *window)
 	}
-	e.Token, e.Holder = tokenAt(made), j.holder
+	e.Token = tokenAt(made)
+	e.Holder = j.holder
 	req["token"], req["holder"] = e.Token, e.Holder
 	send := func(e event) (reply granted, ok bool) {
-		if e.Err = j.anyhow(method, req, &reply); e.Err == "" {
+		e.Err = j.anyhow(method, req, &reply)
+		if e.Err == "" {
 			e.Hold, e.Over = reply.Hold.ID, reply.Hold.Released || reply.Snapshot.Deleted
-			if e.Got = reply.Hold.Layer; method == "Publish" {
+			e.Got = reply.Hold.Layer
+			if method == "Publish" {
 				e.Snapshot, e.Got = reply.Snapshot.ID, reply.Snapshot.Head
 			}
 			for _, l := range reply.Layers {
@@ -237,10 +242,12 @@ func (j *job) ask(e event, method string, req fields) (granted, bool) {
 	}
 	first := j.begin(e)
 	if j.due != 0 {
-		first.Start, j.due = j.due, 0
+		first.Start = j.due
+		j.due = 0
 	}
 	reply, ok := send(first)
-	if e.Op = "again"; rand.N(8) == 0 {
+	e.Op = "again"
+	if rand.N(8) == 0 {
 		j.later(func() { send(j.begin(e)) })
 	}
 	return reply, ok
@@ -264,7 +271,8 @@ func (a *audit) onMux(sdk *client.Client, method string, req fields, reply any) 
 		return string(api.ReasonOf(err))
 	}
 	text, err := protojson.Marshal(results[0].Interface().(proto.Message))
-	if a.local(err); reply != nil {
+	a.local(err)
+	if reply != nil {
 		a.local(json.Unmarshal(text, reply))
 	}
 	return ""
@@ -287,11 +295,13 @@ func (c *churn) compare(chain []layer, head *link) bool {
 	}
 	parent := ""
 	for _, l := range head.chain() {
-		want, parent = fmt.Appendln(want, l.id, parent, l.sum, sealed), l.id
+		want = fmt.Appendln(want, l.id, parent, l.sum, sealed)
+		parent = l.id
 	}
 	e := event{Op: "chain", Layer: head.id}
 	if string(got) != string(want) {
-		e.Got, e.Want = string(got), string(want)
+		e.Got = string(got)
+		e.Want = string(want)
 	}
 	c.note(e)
 	return e.Got == e.Want
@@ -299,7 +309,8 @@ func (c *churn) compare(chain []layer, head *link) bool {
 
 // add returns the new head and the bytes to upload.
 func (j *job) add(parent *link, n int) (draft granted, head *link, contents []string, ok bool) {
-	e, specs := event{Op: "add", Want: fmt.Sprint(len(parent.chain()) + n)}, []fields{}
+	e := event{Op: "add", Want: fmt.Sprint(len(parent.chain()) + n)}
+	specs := []fields{}
 	if parent != nil {
 		e.Layer = parent.id
 	}
@@ -314,7 +325,8 @@ func (j *job) add(parent *link, n int) (draft granted, head *link, contents []st
 	head = parent
 	for i, l := range draft.Layers {
 		j.note(event{Op: "layer", Layer: l.ID, Name: e.Layer, Got: l.Key})
-		head, e.Layer = &link{l.ID, digest([]byte(contents[i])), head}, l.ID
+		head = &link{l.ID, digest([]byte(contents[i])), head}
+		e.Layer = l.ID
 	}
 	return draft, head, contents, ok
 }
@@ -328,17 +340,22 @@ func shardOf(layer string) string {
 // misspell sends a request with one slip. If it took effect all the same, the
 // reckoning finds a hold that the record lacks, or misses a snapshot.
 func (c *churn) misspell() {
-	s, holder, odd := choose(c, &c.live), choose(c, &c.holders), spec(token())
-	e, req := c.begin(event{Op: "misspelt", Name: "AddLayers", Want: "invalid_argument"}), fields{"token": token(), "holder": holder, "layers": []fields{odd}}
+	s := choose(c, &c.live)
+	holder := choose(c, &c.holders)
+	odd := spec(token())
+	e := c.begin(event{Op: "misspelt", Name: "AddLayers", Want: "invalid_argument"})
+	req := fields{"token": token(), "holder": holder, "layers": []fields{odd}}
 	switch rand.N(4) {
 	case 0:
 		req["parnet"] = s.head.id
 	case 1:
 		odd["partSzie"] = 1
 	case 2:
-		e.Name, req = "ListSnapshots", fields{"namespace": churned, "lables": fields{"a": "b"}}
+		e.Name = "ListSnapshots"
+		req = fields{"namespace": churned, "lables": fields{"a": "b"}}
 	default:
-		e.Name, req = "DeleteSnapshot", fields{"snapshot": s.id, "dryRun": true}
+		e.Name = "DeleteSnapshot"
+		req = fields{"snapshot": s.id, "dryRun": true}
 	}
 	e.Got = c.call(e.Name, req, nil)
 	c.end(e)
@@ -514,10 +531,12 @@ func (j *job) deepChain() {
 		j.extend(head, 1)
 		j.remove(s.id)
 	}
-	if j.release(draft.Hold.ID); !ok {
+	j.release(draft.Hold.ID)
+	if !ok {
 		return
 	}
-	if j.stop(vm, head); j.forgetful {
+	j.stop(vm, head)
+	if j.forgetful {
 		return
 	}
 	j.jobs.Go(func() {

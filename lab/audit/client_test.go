@@ -76,7 +76,8 @@ func (a *audit) send(via *http.Client, limit time.Duration, method, url string, 
 		return 0, nil
 	}
 	defer resp.Body.Close()
-	if reply, err = io.ReadAll(resp.Body); err != nil {
+	reply, err = io.ReadAll(resp.Body)
+	if err != nil {
 		return 0, nil
 	}
 	return resp.StatusCode, reply
@@ -146,8 +147,10 @@ func list[T any](a *audit, method, key string, req fields) (all []T) {
 		var next string
 		a.must(method, req, &page)
 		// An empty field is left out, and then its variable stays empty.
-		_, _ = json.Unmarshal(page[key], &items), json.Unmarshal(page["nextPageToken"], &next)
-		if all = append(all, items...); next == "" {
+		_ = json.Unmarshal(page[key], &items)
+		_ = json.Unmarshal(page["nextPageToken"], &next)
+		all = append(all, items...)
+		if next == "" {
 			return all
 		}
 		req["pageToken"] = next
@@ -247,7 +250,8 @@ func (a *audit) cli(args ...string) *exec.Cmd {
 func (a *audit) command(signal os.Signal, args ...string) (out, failure string) {
 	var stdout, stderr strings.Builder
 	cmd := a.cli(args...)
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Stdout = &stdout
+	cmd.Stderr = &stderr
 	if err := cmd.Start(); err != nil {
 		return "", err.Error()
 	}

@@ -63,7 +63,8 @@ func emptyDisk(p *local.Process) error {
 // down, both die, and B returns with an old disk. B and C are then a majority
 // that knows too little.
 func (a *audit) outvote(b *local.Process) error {
-	others, old := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b }), b.Dir+".old"
+	others := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b })
+	old := b.Dir + ".old"
 	b.Kill()
 	err := errors.Join(os.CopyFS(old, os.DirFS(b.Dir)), b.Start(), b.Ready(a.ctx))
 	others[1].Kill()
@@ -120,7 +121,8 @@ func spell(random *rand.Rand) time.Duration {
 
 func (a *audit) strike(random *rand.Rand, t target, reboot bool) {
 	h := t.harms[random.IntN(len(t.harms))]
-	e, processes := a.begin(event{Op: "fault", Name: h.name + " " + t.name}), t.processes()
+	e := a.begin(event{Op: "fault", Name: h.name + " " + t.name})
+	processes := t.processes()
 	all := func(step func(*local.Process) error) {
 		for _, p := range processes {
 			if err := step(p); err != nil {

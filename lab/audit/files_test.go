@@ -68,7 +68,8 @@ func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
 	for left := rand.N(6); left >= 0; left-- {
 		from := rand.N(size) / block * block
 		some := data[from:min(size, from+block*(1+rand.N(100)))]
-		if clear(some); l.stored && left == 0 || rand.N(3) > 0 {
+		clear(some)
+		if l.stored && left == 0 || rand.N(3) > 0 {
 			crypto.Read(some)
 		}
 		_, err = file.WriteAt(some, int64(from))
@@ -88,13 +89,15 @@ func (l *lineage) change(name string, size int, diff bool) ([]byte, string) {
 
 // push makes the next checkpoint, unless a signal ends it first.
 func (l *lineage) push(signal os.Signal) {
-	next, args := maps.Clone(l.files), []string{"push", "--namespace=files", "--part-size=8388608"}
+	next := maps.Clone(l.files)
+	args := []string{"push", "--namespace=files", "--part-size=8388608"}
 	if l.snapshot != "" {
 		args = append(args, "--parent="+l.snapshot)
 	}
 	add := func(name string, size int, diff bool) {
 		data, arg := l.change(name, size, diff)
-		next[name], args = data, append(args, arg)
+		next[name] = data
+		args = append(args, arg)
 	}
 	add("memory", block*(200+rand.N(100)), l.snapshot != "")
 	if l.snapshot == "" || rand.N(2) == 0 {
@@ -108,14 +111,16 @@ func (l *lineage) push(signal os.Signal) {
 	e = l.begin(e)
 	e.Snapshot, e.Err = l.command(signal, append(args, "--label=sum="+next.sum())...)
 	if l.end(e).Err == "" {
-		l.snapshot, l.files = e.Snapshot, next
+		l.snapshot = e.Snapshot
+		l.files = next
 	}
 }
 
 func (a *audit) restore(signal os.Signal, snapshot, sum string) {
 	dir := filepath.Join(a.dir, token())
 	defer os.RemoveAll(dir)
-	e, found := a.begin(event{Op: "restore", Snapshot: snapshot, Want: sum}), contents{}
+	e := a.begin(event{Op: "restore", Snapshot: snapshot, Want: sum})
+	found := contents{}
 	_, e.Err = a.command(signal, "restore", snapshot, dir)
 	paths, err := filepath.Glob(filepath.Join(dir, "[^.]*"))
 	a.local(err)
@@ -130,7 +135,8 @@ func (a *audit) restore(signal os.Signal, snapshot, sum string) {
 // squash squashes the newest checkpoint, while it is restored by its name.
 func (l *lineage) squash(signal os.Signal) {
 	// A killed squash may move its name later, so each has a name of its own.
-	name, restored := "squashed/"+token()+":latest", make(chan struct{})
+	name := "squashed/" + token() + ":latest"
+	restored := make(chan struct{})
 	l.must("SetName", fields{"token": token(), "name": name, "snapshot": l.snapshot}, nil)
 	go func() {
 		defer close(restored)
@@ -142,11 +148,14 @@ func (l *lineage) squash(signal os.Signal) {
 	<-restored
 	var now struct{ Snapshot string }
 	l.must("GetName", fields{"name": name}, &now)
-	e.Err, e.Want = failure, out+" snapshot_deleted"
+	e.Err = failure
+	e.Want = out + " snapshot_deleted"
 	e.Got = now.Snapshot + " " + l.call("GetSnapshot", fields{"snapshot": l.snapshot}, nil)
-	if l.snapshot = now.Snapshot; l.end(e).Err != "" {
+	l.snapshot = now.Snapshot
+	if l.end(e).Err != "" {
 		l.restore(nil, name, l.files.sum())
-		l.snapshot, l.files = "", contents{}
+		l.snapshot = ""
+		l.files = contents{}
 		return
 	}
 	l.must("SetName", fields{"token": token(), "name": name}, nil)
@@ -163,13 +172,16 @@ type vm struct {
 }
 
 func (l *lineage) open(holder string, cacheBytes int64) *vm {
-	v, e := &vm{audit: l.audit, holder: holder, files: l.files}, l.begin(event{Op: "call", Name: "cache.OpenChain"})
+	v := &vm{audit: l.audit, holder: holder, files: l.files}
+	e := l.begin(event{Op: "call", Name: "cache.OpenChain"})
 	var err error
 	v.cache, _ = cache.Open("", cache.Options{MemoryBytes: cacheBytes}) // without a directory it cannot fail
-	if v.hold, err = l.sdk.Host(holder).Pin(l.ctx, l.snapshot); err == nil {
+	v.hold, err = l.sdk.Host(holder).Pin(l.ctx, l.snapshot)
+	if err == nil {
 		v.disks, err = v.cache.OpenChain(l.ctx, v.hold)
 	}
-	if e.Err = message(err); l.end(e).Err != "" {
+	e.Err = message(err)
+	if l.end(e).Err != "" {
 		return nil
 	}
 	return v
@@ -179,9 +191,11 @@ func (v *vm) read() (ok bool) {
 	name := pick(slices.Collect(maps.Keys(v.files)))
 	from := rand.N(len(v.files[name]))
 	want := v.files[name][from:min(len(v.files[name]), from+1+rand.N(600<<10))]
-	e, got := v.begin(event{Op: "lazy", Holder: v.holder, Name: name, Want: digest(want)}), bytes.Repeat([]byte{1}, len(want))
+	e := v.begin(event{Op: "lazy", Holder: v.holder, Name: name, Want: digest(want)})
+	got := bytes.Repeat([]byte{1}, len(want))
 	err := v.disks.ReadAt(v.ctx, name, got, int64(from))
-	if e.Got, e.Err = digest(got), message(err); errors.Is(err, client.ErrReleased) {
+	e.Got, e.Err = digest(got), message(err)
+	if errors.Is(err, client.ErrReleased) {
 		e.Err = "released"
 	}
 	return v.end(e).Err == ""
@@ -200,7 +214,8 @@ func sometimes() os.Signal {
 // checkpoint pushes, restores and squashes. Meanwhile a VM reads the snapshot
 // before, which is deleted.
 func (a *audit) checkpoint(large bool) {
-	holder, l := a.register(fmt.Sprint("checkpoints-", token()), "1"), a.newLineage(large)
+	holder := a.register(fmt.Sprint("checkpoints-", token()), "1")
+	l := a.newLineage(large)
 	a.repeat(0, func() {
 		if l.snapshot == "" {
 			l.push(nil)
@@ -210,7 +225,8 @@ func (a *audit) checkpoint(large bool) {
 			return
 		}
 		defer vm.close()
-		if l.push(sometimes()); l.snapshot != before {
+		l.push(sometimes())
+		if l.snapshot != before {
 			a.remove(before)
 		}
 		a.restore(sometimes(), l.snapshot, l.files.sum())
@@ -229,11 +245,13 @@ func (a *audit) deepen() {
 	a.repeat(0, func() {
 		for range 5 {
 			before := l.snapshot
-			if l.push(nil); before != "" {
+			l.push(nil)
+			if before != "" {
 				a.remove(before)
 			}
 			var now struct{ Chain []withID }
-			if a.must("GetSnapshot", fields{"snapshot": l.snapshot}, &now); len(now.Chain) == 60 {
+			a.must("GetSnapshot", fields{"snapshot": l.snapshot}, &now)
+			if len(now.Chain) == 60 {
 				a.note(event{Op: "full chain"})
 			}
 		}

@@ -32,7 +32,8 @@ type forcing struct {
 // After the resume it loses the survivor, and is forced from a disk that never saw that.
 func TestForcedStart(t *testing.T) {
 	underLoad(t, true, func(f *forcing) {
-		nodes, all := f.shuffled(), []string{"0", "1", "2"}
+		nodes := f.shuffled()
+		all := []string{"0", "1", "2"}
 		cut := f.leaveBehind(nodes, 10*time.Second, func() {})
 		f.force(nodes[0], cut, all)
 		nodes[0].Kill() // as soon as it is forced, with the bucket away
@@ -70,7 +71,8 @@ func TestForcedStartOfSomeShards(t *testing.T) {
 			f.onlyOthersGrant(shards)
 		}
 		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
-			if lose(sets[(round+int(*seed)-1)%len(sets)], func() {}); round%2 == 1 {
+			lose(sets[(round+int(*seed)-1)%len(sets)], func() {})
+			if round%2 == 1 {
 				lose(sets[f.random.IntN(len(sets))], func() {
 					f.cluster.Stores()[0].Thaw()
 					time.Sleep(time.Duration(f.random.IntN(300)) * time.Millisecond)
@@ -197,7 +199,8 @@ func (f *forcing) breed(from *link) (next *link) {
 	s, ok := j.save(parent, "")
 	for i := 0; ok && i < 14; i++ {
 		if child, made := j.extend(parent, 1); made {
-			if f.keep(child); shardOf(child.id)[1:] != shardOf(parent.id)[1:] && len(parent.chain()) < 24 {
+			f.keep(child)
+			if shardOf(child.id)[1:] != shardOf(parent.id)[1:] && len(parent.chain()) < 24 {
 				next = child.head
 			}
 		}
@@ -270,7 +273,8 @@ func (f *forcing) noteLoss(cut time.Duration, shards []string, of int) {
 	if len(shards) == of {
 		e.Got = everyShard
 	}
-	l, found := loss{event: f.end(e)}, f.lookInBucket()
+	l := loss{event: f.end(e)}
+	found := f.lookInBucket()
 	for _, e := range f.soFar().of("layer") {
 		if _, ok := found[e.Got]; ok && l.forced(e.Layer) {
 			f.doomed[e.Got] = true
@@ -283,7 +287,8 @@ func (f *forcing) probe(shard, holder string) (reason string) {
 	n, _ := strconv.Atoi(shard)
 	req := fields{"token": token(), "holder": holder, "layer": ids.Layer{Shard: ids.Shard(n), Serial: 1}.String()}
 	for _, node := range f.nodes {
-		if reason = f.try(f.https, 500*time.Millisecond, node, "Pin", req, nil); reason != noAnswer {
+		reason = f.try(f.https, 500*time.Millisecond, node, "Pin", req, nil)
+		if reason != noAnswer {
 			break
 		}
 	}
@@ -426,7 +431,8 @@ func (f *forcing) lookInBucket() (found map[string]int64) {
 		found, err = f.objects()
 		return err == nil
 	})
-	l, uploaded := newLedger(r), map[string]bool{}
+	l := newLedger(r)
+	uploaded := map[string]bool{}
 	for _, save := range grants(r, "save") {
 		for id := save.Got; id != ""; id = l.parent[id] {
 			uploaded[id] = true
@@ -444,7 +450,8 @@ func (f *forcing) lookInBucket() (found map[string]int64) {
 
 // takeStock lists all snapshots, holds and names, and then the bucket.
 func (f *forcing) takeStock() {
-	stock, pins := f.begin(event{Op: "stock"}), map[string]event{}
+	stock := f.begin(event{Op: "stock"})
+	pins := map[string]event{}
 	fenced := fences(withDoubts(f.soFar())) // their holds may be on their way out
 	for _, e := range grants(f.soFar(), "hold") {
 		pins[e.Hold] = e
@@ -455,7 +462,8 @@ func (f *forcing) takeStock() {
 	}
 	for _, e := range f.soFar().of("register") { // shard 0 may not list them all
 		for _, id := range f.holds(e.Holder) {
-			if stock.List = append(stock.List, id); pins[id].Got != "" && fenced.at(e.Holder) == never {
+			stock.List = append(stock.List, id)
+			if pins[id].Got != "" && fenced.at(e.Holder) == never {
 				f.end(event{Op: "stocked", Start: stock.Start, Hold: id, Holder: e.Holder, Got: pins[id].Got})
 			}
 		}
@@ -468,7 +476,8 @@ func (f *forcing) takeStock() {
 	each(names, func(n named) {
 		var now named
 		e := f.begin(event{Op: "delete", Snapshot: n.Snapshot})
-		if e.Err = f.call("DeleteSnapshot", fields{"snapshot": n.Snapshot}, nil); e.Err != "snapshot_named" {
+		e.Err = f.call("DeleteSnapshot", fields{"snapshot": n.Snapshot}, nil)
+		if e.Err != "snapshot_named" {
 			f.end(e)
 			f.call("GetName", fields{"name": n.Name}, &now)
 		}
@@ -491,13 +500,15 @@ func (f *forcing) fencesHold() {
 
 // pinAgain has a new holder pin the heads of half the references that may be lost, for good.
 func (f *forcing) pinAgain() {
-	r, holder := withDoubts(f.soFar()), f.register(churned+"-again", token())
+	r := withDoubts(f.soFar())
+	holder := f.register(churned+"-again", token())
 	l := newLedger(r)
 	each(r.of(doubtful).where(func(e event) bool { return e.Until == never && l.until(e) == never && rand.N(2) == 0 }), func(lost event) {
 		var vm granted
 		e := f.begin(event{Op: "hold", Token: token(), Holder: holder, Layer: lost.Got})
 		e.Err = f.call("Pin", fields{"token": e.Token, "holder": holder, "layer": lost.Got}, &vm)
-		if e.Hold, e.Got = vm.Hold.ID, vm.Hold.Layer; e.Err != "layer_not_sealed" || lost.List == nil { // a draft has a List
+		e.Hold, e.Got = vm.Hold.ID, vm.Hold.Layer
+		if e.Err != "layer_not_sealed" || lost.List == nil { // a draft has a List
 			f.end(e)
 		}
 	})

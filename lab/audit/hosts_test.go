@@ -31,7 +31,8 @@ func (a *audit) fenceAgent(w http.ResponseWriter, r *http.Request) {
 	var told struct{ Host, Holder string }
 	_ = json.NewDecoder(r.Body).Decode(&told) // the rules object to an unknown holder
 	e := a.begin(event{Op: "agent", Name: told.Host, Holder: told.Holder, Got: token()})
-	if e.Err = pick([]string{"500", "false", "garbage", "late"}); strings.HasPrefix(told.Host, dying) && rand.N(2) == 0 {
+	e.Err = pick([]string{"500", "false", "garbage", "late"})
+	if strings.HasPrefix(told.Host, dying) && rand.N(2) == 0 {
 		e.Err = ""
 	}
 	a.end(e)
@@ -102,9 +103,11 @@ func (a *audit) beat(holder string) {
 func (a *audit) look(host string) (state string) {
 	e := a.begin(event{Op: "look"})
 	for _, h := range list[holder](a, "ListHolders", "holders", fields{"host": host}) {
-		switch e.Holder, e.Name, e.List, e.Got = h.ID, h.Host, nil, "fine"; {
+		e.Holder, e.Name, e.List, e.Got = h.ID, h.Host, nil, "fine"
+		switch {
 		case h.Fenced:
-			e.Got, e.List = "fenced", strings.Fields(h.FenceReason)
+			e.Got = "fenced"
+			e.List = strings.Fields(h.FenceReason)
 		case h.Suspect:
 			e.Got = "suspect"
 		}
@@ -132,10 +135,12 @@ func (a *audit) nap(holder string) {
 // fence has ended its hold and the bytes are gone.
 func (a *audit) die() {
 	name := dying + token()
-	holder, l := a.register(name, "1"), a.newLineage(false)
+	holder := a.register(name, "1")
+	l := a.newLineage(false)
 	l.stored = true
 	l.push(nil)
-	vm, cached := l.open(holder, -1), l.open(holder, 256<<10) // a cache may have all of it, and never miss the layers
+	vm := l.open(holder, -1) // a cache may have all of it, and never miss the layers
+	cached := l.open(holder, 256<<10)
 	if vm == nil || cached == nil {
 		return
 	}
@@ -145,7 +150,8 @@ func (a *audit) die() {
 	a.beat(holder)
 	a.await("a dead host is fenced, and its layers go", func() bool {
 		cached.read()
-		reads, holds := vm.read(), a.lookAtHolds(holder, vm.hold.ID(), cached.hold.ID())
+		reads := vm.read()
+		holds := a.lookAtHolds(holder, vm.hold.ID(), cached.hold.ID())
 		return a.look(name) == "fenced" && !holds && !reads
 	})
 	for range 10 {

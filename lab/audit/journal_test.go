@@ -107,7 +107,8 @@ func (a *audit) agentsLife(holder string, args []string, brief bool) {
 	ctx, kill := context.WithCancel(a.ctx)
 	defer kill()
 	cmd := exec.CommandContext(ctx, os.Args[0], args...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "AUDIT_HOST_AGENT=1", "TIDEMARK_CREDENTIAL="+a.credential), os.Stderr
+	cmd.Env = append(os.Environ(), "AUDIT_HOST_AGENT=1", "TIDEMARK_CREDENTIAL="+a.credential)
+	cmd.Stderr = os.Stderr
 	in, noInput := cmd.StdinPipe()
 	out, noOutput := cmd.StdoutPipe()
 	if err := errors.Join(noInput, noOutput, cmd.Start()); err != nil {

@@ -38,7 +38,8 @@ func newLoss(e event, r record) loss {
 			l.resumed = min(l.resumed, step.Start)
 		}
 	}
-	parent, safe := newLedger(r).parent, map[string]bool{}
+	parent := newLedger(r).parent
+	safe := map[string]bool{}
 	for _, e := range grants(r, "hold", "save") {
 		for id := e.Got; e.End < l.Start && id != "" && !safe[id]; id = parent[id] {
 			safe[id] = true
@@ -69,7 +70,9 @@ func (l loss) mark(r record) {
 	for i, e := range r {
 		if e.End > l.Start && e.Err == "" && slices.Contains([]string{"hold", "add", "save"}, e.Op) {
 			if until, inDoubt := l.doubts(e); inDoubt {
-				r[i].Op, r[i].Until, lost[e.Token] = doubtful, until, true
+				r[i].Op = doubtful
+				r[i].Until = until
+				lost[e.Token] = true
 				lost[e.Snapshot] = lost[e.Snapshot] || e.Op == "save"
 			}
 		}
@@ -97,7 +100,8 @@ func (l loss) mark(r record) {
 				r[i].Op = "fetch in doubt"
 			}
 		case l.explains(e, lost):
-			r[i], lost[e.Token] = event{Op: excused, Name: e.Op, Start: e.Start, End: e.End}, e.Token != ""
+			r[i] = event{Op: excused, Name: e.Op, Start: e.Start, End: e.End}
+			lost[e.Token] = e.Token != ""
 			if e.Op == "set" {
 				lost["named "+e.Snapshot] = true
 			}
@@ -149,7 +153,8 @@ func lostReferencesKeepTheirBytes(r record) record {
 // stockIsRight requires each listing of all snapshots, holds and names to have
 // those that surely exist, and none that has surely ended.
 func stockIsRight(r record) (broken record) {
-	l, sets := newLedger(r), grants(r, "set")
+	l := newLedger(r)
+	sets := grants(r, "set")
 	removing := sets.where(func(e event) bool { return e.Snapshot == "" }).firsts(func(e event) (string, time.Duration) { return e.Name, e.Start })
 	for _, stock := range r.of("stock") {
 		has := map[string]bool{}
@@ -174,7 +179,8 @@ func stockIsRight(r record) (broken record) {
 
 // stockIsWhole covers what has returned too. It counts until it is ended again, or the next loss.
 func stockIsWhole(r record) record {
-	l, ends := newLedger(r), map[string]record{}
+	l := newLedger(r)
+	ends := map[string]record{}
 	for _, e := range r.of("release", "delete", "fence", "loss") {
 		ends[e.Hold+e.Snapshot+e.Holder] = append(ends[e.Hold+e.Snapshot+e.Holder], e)
 	}
@@ -196,7 +202,8 @@ func stockIsWhole(r record) record {
 func holdersAreUnique(r record) record {
 	seen := map[string]bool{}
 	return r.of("register").where(func(e event) (twice bool) {
-		twice, seen[e.Holder] = seen[e.Holder] && strings.HasPrefix(e.Name, churned), true
+		twice = seen[e.Holder] && strings.HasPrefix(e.Name, churned)
+		seen[e.Holder] = true
 		return twice
 	})
 }

@@ -61,7 +61,8 @@ func (a *audit) raceForNames() {
 		var sent record
 		a.repeat(10*time.Millisecond, func() {
 			e := a.moveName(a.hotName(), targets.any())
-			if sent = append(sent, e); e.Err == "snapshot_deleted" {
+			sent = append(sent, e)
+			if e.Err == "snapshot_deleted" {
 				targets.drop(e.Snapshot)
 			}
 			again := pick(sent)
@@ -99,7 +100,8 @@ func (a *audit) moveName(name, to string) event {
 	if rand.N(20) == 0 {
 		e.Snapshot = ""
 	}
-	if e = a.setName(e); e.Got != "" {
+	e = a.setName(e)
+	if e.Got != "" {
 		a.remove(e.Got)
 	}
 	return e
@@ -139,7 +141,8 @@ func (a *audit) listName(name string) {
 func (a *audit) pinName(host *client.Host, name string) {
 	e := a.begin(event{Op: "pin", Name: name})
 	hold, err := host.Pin(a.ctx, name)
-	if e.Err = message(err); errors.Is(err, api.NotFound) {
+	e.Err = message(err)
+	if errors.Is(err, api.NotFound) {
 		e.Err = "not_found"
 	}
 	if err != nil {
@@ -189,7 +192,8 @@ func (a *audit) prune(holder string) {
 
 	late := make(chan event)
 	time.AfterFunc(rand.N(80*time.Millisecond), func() { late <- a.point(round+":late", all[3]) })
-	e, spared := run("--keep-last=2", "--yes=true"), 3
+	e := run("--keep-last=2", "--yes=true")
+	spared := 3
 	if (<-late).Err == "" {
 		spared++
 	}

@@ -20,7 +20,8 @@ var zones = []string{"a", "a", "b", "c", "c"}
 func TestReshaping(t *testing.T) {
 	a := &audit{storms: 5 * time.Minute}
 	a.start(t, local.Options{Configure: func(i int, c *config.Node) {
-		if c.Zone = zones[i]; i == 4 {
+		c.Zone = zones[i]
+		if i == 4 {
 			c.Shards = 6
 		}
 	}})
@@ -40,7 +41,8 @@ func TestReshaping(t *testing.T) {
 func (c *churn) reshape() {
 	order := func(duty string, node *local.Process) (refused bool) {
 		e := c.begin(event{Op: "call", Name: "node " + duty})
-		if _, e.Err = c.command(nil, "node", duty, node.URL); strings.Contains(e.Err, "other nodes are up and in service") {
+		_, e.Err = c.command(nil, "node", duty, node.URL)
+		if strings.Contains(e.Err, "other nodes are up and in service") {
 			return true
 		}
 		c.end(e)
@@ -52,7 +54,8 @@ func (c *churn) reshape() {
 	obeyed := func(duty string, node *local.Process) { // a node that is down does not count
 		c.await("node "+duty, func() bool { return !order(duty, node) })
 	}
-	first, second := c.cluster.Nodes()[0], c.cluster.Nodes()[1]
+	first := c.cluster.Nodes()[0]
+	second := c.cluster.Nodes()[1]
 	refused(first)
 	fenced := c.register("fenced before the new shards", "1")
 	c.fence(fenced)
@@ -95,7 +98,8 @@ func (c *churn) reshape() {
 // awaitShape waits until each shard is in just these zones, and not on the idle nodes.
 func (a *audit) awaitShape(what string, shards int, want string, idle ...string) {
 	a.awaitMatchAs("steer", what, func() string {
-		s, in := a.status(), make([][]string, 6)
+		s := a.status()
+		in := make([][]string, 6)
 		for _, n := range s.Nodes {
 			i := slices.IndexFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p.URL == n.URL })
 			if n.Error != "" || len(n.Replicas) > 0 && slices.Contains(idle, n.URL) {
@@ -106,7 +110,8 @@ func (a *audit) awaitShape(what string, shards int, want string, idle ...string)
 			}
 		}
 		for _, has := range in[:shards] {
-			if slices.Sort(has); strings.Join(has, "") != want || len(s.Shards) != shards {
+			slices.Sort(has)
+			if strings.Join(has, "") != want || len(s.Shards) != shards {
 				return fmt.Sprint(len(s.Shards), in)
 			}
 		}
@@ -132,7 +137,8 @@ func TestStatus(t *testing.T) {
 			t.FailNow()
 		}
 	}
-	status, nodes := []string{"status"}, a.cluster.Nodes()
+	status := []string{"status"}
+	nodes := a.cluster.Nodes()
 	unwell := func(what string, words ...string) {
 		_, failure := a.command(nil, status...)
 		a.expect("status", "it is unwell at once when "+what, failure != "", true)

@@ -92,7 +92,8 @@ func condemnedStaysSo(r record) record {
 }
 
 func retriesAgree(r record) record {
-	l, first := newLedger(r), map[string]event{}
+	l := newLedger(r)
+	first := map[string]event{}
 	for _, e := range r.of("hold", "add", "save") {
 		first[e.Token] = e
 	}
@@ -109,7 +110,8 @@ func retriesAgree(r record) record {
 // bytes had gone, and one that was not yet condemned after an ancestor was. A dead
 // chain is condemned at once. A PUT that got no answer may bring an object back.
 func leavesGoFirst(r record) record {
-	l, late := newLedger(r), r.of("put again").firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
+	l := newLedger(r)
+	late := r.of("put again").firsts(func(e event) (string, time.Duration) { return e.Layer, e.End })
 	deletions := newLedger(r.where(func(e event) bool { return e.Got != condemned && e.Err != "layer_condemned" }))
 	return grants(r, "fetch", "state").where(func(e event) bool {
 		parent := l.parent[e.Layer]
@@ -199,7 +201,8 @@ func idsAreUnique(r record) record {
 			made = []string{e.Layer, e.Got}
 		}
 		for _, id := range made {
-			twice, seen[id] = twice || seen[id], true
+			twice = twice || seen[id]
+			seen[id] = true
 		}
 		return twice
 	})
@@ -211,7 +214,9 @@ func deletionsAreOnRecord(r record) record {
 	if len(r.of("record read")) == 0 {
 		return nil
 	}
-	l, entries, reasons := newLedger(r), map[string]int{}, map[string]bool{}
+	l := newLedger(r)
+	entries := map[string]int{}
+	reasons := map[string]bool{}
 	for id, parent := range l.parent {
 		reasons[fmt.Sprintf("%s: its child %s was deleted", parent, id)] = true
 		reasons[parent+": its children on another shard were deleted"] = true

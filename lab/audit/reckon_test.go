@@ -26,7 +26,8 @@ func (a *audit) awaitMatchAs(op, what string, differences func() string) {
 	e := a.begin(event{Op: op, Name: what, Got: "no time was left to look"})
 	for ; a.ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
 		if found := differences(); a.ctx.Err() == nil {
-			if e.Got = found; found == "" {
+			e.Got = found
+			if found == "" {
 				break
 			}
 		}
@@ -125,13 +126,15 @@ func (s status) ailments() (found string) {
 	ready := map[int]int{}
 	for _, n := range s.Nodes {
 		for _, r := range n.Replicas {
-			if ready[r.Shard]++; !r.Ready {
+			ready[r.Shard]++
+			if !r.Ready {
 				found += fmt.Sprintf("shard %d is not ready on %s; ", r.Shard, n.URL)
 			}
 		}
 	}
 	for i, shard := range s.Shards {
-		if found += shard.Error + shard.Collector.Paused; len(ready) > 0 && ready[i] < 3 { // PostgreSQL has none
+		found += shard.Error + shard.Collector.Paused
+		if len(ready) > 0 && ready[i] < 3 { // PostgreSQL has none
 			found += fmt.Sprintf("shard %d has %d replicas; ", i, ready[i])
 		}
 	}
@@ -162,7 +165,8 @@ func (a *audit) unlikeCounts(layers, bytes, snapshots, holds int) func() string 
 			rest = [5]int{rest[0] + c.Layers, rest[1] + c.Bytes, rest[2] + c.Snapshots, rest[3] + c.Holds, rest[4] + c.Links}
 		}
 		// Each link to another shard has a hold there.
-		if rest[3] -= rest[4]; layers > 0 {
+		rest[3] -= rest[4]
+		if layers > 0 {
 			rest[4] = 0
 		}
 		if rest == [5]int{} {
@@ -217,14 +221,18 @@ func (a *audit) askWhoKeeps(id string, truth []string) {
 // says, that they read whole, and that the bucket has their layers and no others.
 func (c *churn) reckon() {
 	r := c.soFar()
-	l, keys := newLedger(r), map[string]string{}
+	l := newLedger(r)
+	keys := map[string]string{}
 	for _, e := range r.of("layer") {
 		keys[e.Layer] = e.Got
 	}
-	left, heads, keepers := map[string]bool{}, map[string]bool{}, map[string][]string{}
+	left := map[string]bool{}
+	heads := map[string]bool{}
+	keepers := map[string][]string{}
 	for _, e := range grants(r, "hold", "add", "save") {
 		if id := cmp.Or(e.Hold, e.Snapshot); l.until(e) == never {
-			left[id], heads[e.Got] = true, true
+			left[id] = true
+			heads[e.Got] = true
 			for kept := e.Got; kept != ""; kept = l.parent[kept] {
 				keepers[kept] = append(keepers[kept], id)
 			}
@@ -265,7 +273,8 @@ func (c *churn) reckon() {
 		var vm granted
 		e := c.begin(event{Op: "hold", Token: token(), Holder: reader, Layer: head})
 		e.Err = c.call("Pin", fields{"token": e.Token, "holder": reader, "layer": head, "presign": true}, &vm)
-		if e.Hold, e.Got = vm.Hold.ID, head; c.end(e).Err != "" {
+		e.Hold, e.Got = vm.Hold.ID, head
+		if c.end(e).Err != "" {
 			return
 		}
 		for _, l := range vm.Chain {

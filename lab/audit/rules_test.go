@@ -123,12 +123,14 @@ var aName = porcupine.Model{
 }
 
 func namesAreLinearizable(r record) (broken record) {
-	histories, names := map[string][]porcupine.Operation{}, map[string][]string{}
+	histories := map[string][]porcupine.Operation{}
+	names := map[string][]string{}
 	add := func(name string, e event) {
 		histories[name] = append(histories[name], porcupine.Operation{Input: e, Call: int64(e.Start), Return: int64(e.End)})
 	}
 	for _, e := range r.of("set", "get", "pin") {
-		if add(e.Name, e); e.Op == "set" && !slices.Contains(names[e.Snapshot], e.Name) {
+		add(e.Name, e)
+		if e.Op == "set" && !slices.Contains(names[e.Snapshot], e.Name) {
 			names[e.Snapshot] = append(names[e.Snapshot], e.Name)
 		}
 	}
@@ -169,7 +171,8 @@ func movesHappenOnce(r record) record {
 
 func refusalsAreTrue(r record) record {
 	sent := func(e event) (string, time.Duration) { return e.Snapshot, e.Start }
-	deleting, naming := r.of("delete").firsts(sent), r.of("set").where(func(e event) bool { return e.Err == "" }).firsts(sent)
+	deleting := r.of("delete").firsts(sent)
+	naming := r.of("set").where(func(e event) bool { return e.Err == "" }).firsts(sent)
 	for _, e := range r.of("prune") {
 		for _, id := range e.List {
 			deleting[id] = e.Start // the last run, which alone may delete
@@ -232,7 +235,8 @@ func fences(r record) moments {
 }
 
 func onlySuccessFences(r record) record {
-	fenced, evidence := fences(r), map[string]string{}
+	fenced := fences(r)
+	evidence := map[string]string{}
 	for _, e := range r.of("agent") {
 		if e.Err == "" {
 			evidence[e.Got] = e.Holder

@@ -69,7 +69,8 @@ func (a *audit) issue(t *testing.T, args ...string) bearer {
 	b := bearer{path: filepath.Join(a.dir, token()+".pem")}
 	a.mustRun(append([]string{"certs", "issue", "--dir", a.cluster.Authority(), "--out", b.path}, args...)...)
 	var err error
-	if b.https, err = presenting(b.path); err == nil {
+	b.https, err = presenting(b.path)
+	if err == nil {
 		b.sdk, err = client.New(client.Config{Nodes: a.nodes, Credential: b.path})
 	}
 	if err != nil {
@@ -101,8 +102,11 @@ func (a *audit) tryRoles(t *testing.T) {
 		"admin": a.issue(t, "admin", "grace"),
 	}
 	const hosts, everyone = "vm vm2 v ml ", "vm vm2 v ml ada bob"
-	holder, earlier, nobody := a.register("vm/cli", "2"), a.register("vm", "1"), a.showing(tls.Certificate{})
-	id, doomed := a.publish(holder, "ml", nil), a.publish(holder, "ml", nil)
+	holder := a.register("vm/cli", "2")
+	earlier := a.register("vm", "1")
+	nobody := a.showing(tls.Certificate{})
+	id := a.publish(holder, "ml", nil)
+	doomed := a.publish(holder, "ml", nil)
 	var kept, spare granted
 	a.must("Pin", fields{"token": token(), "holder": holder, "snapshot": id}, &kept)
 	a.must("Pin", fields{"token": token(), "holder": holder, "snapshot": id}, &spare)
@@ -145,7 +149,8 @@ func (a *audit) tryRoles(t *testing.T) {
 		may := append(strings.Fields(row.may), "admin")
 		others := slices.DeleteFunc(slices.Collect(maps.Keys(bearers)), func(who string) bool { return slices.Contains(may, who) })
 		for _, who := range append(others, may...) { // so that the refused find things as they were
-			what, want := fmt.Sprint(who, " calls ", row.method, row.req), denied
+			what := fmt.Sprint(who, " calls ", row.method, row.req)
+			want := denied
 			if slices.Contains(may, who) {
 				want = ""
 			}
@@ -272,7 +277,8 @@ func (a *audit) tryHandshakes(t *testing.T) {
 	impostor := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		a.expect("trespass", "a host poses as a node", "it is believed", "")
 	}))
-	impostor.TLS, impostor.Config.ErrorLog = &tls.Config{Certificates: []tls.Certificate{pair}}, log.New(io.Discard, "", 0)
+	impostor.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+	impostor.Config.ErrorLog = log.New(io.Discard, "", 0)
 	impostor.StartTLS()
 	defer impostor.Close()
 	_, failure := a.command(nil, "topology", "--node", impostor.URL, "--timeout=1s")
@@ -307,7 +313,8 @@ func (a *audit) tryRevoked(t *testing.T) {
 	holder := a.register("stolen", "1")
 	var held granted
 	a.must("Pin", fields{"token": token(), "holder": holder, "snapshot": a.publish(holder, "", nil)}, &held)
-	stolen, brief := a.issue(t, "host", "stolen"), a.issue(t, "admin", "brief", "--valid=3s")
+	stolen := a.issue(t, "host", "stolen")
+	brief := a.issue(t, "admin", "brief", "--valid=3s")
 	use := func(b bearer, want string, nodes ...string) {
 		for _, node := range nodes {
 			a.expect("trespass", "a credential that is to end", a.answer(b.https, node, "ListHolds", fields{"holder": holder}), want)
@@ -317,7 +324,8 @@ func (a *audit) tryRevoked(t *testing.T) {
 	a.try(brief.https, time.Second, a.nodes[0], "GetTopology", fields{}, nil) // to open a connection
 	use(stolen, "", a.nodes...)
 
-	absent, store := a.cluster.Nodes()[2], a.cluster.Stores()[0]
+	absent := a.cluster.Nodes()[2]
+	store := a.cluster.Stores()[0]
 	a.local(emptyDisk(absent))
 	a.revokeNewest("host")
 	use(stolen, unauthenticated, a.nodes[:2]...)

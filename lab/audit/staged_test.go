@@ -45,8 +45,10 @@ func (f *forcing) lose(shard string, work func()) {
 func (j *job) forkUntil(parent *link, willDo func(shard string) bool) (child saved) {
 	var others []saved
 	j.await("a child is forwarded", func() (ok bool) {
-		if child, ok = j.extend(parent, 1); ok && !willDo(shardOf(child.head.id)) {
-			others, ok = append(others, child), false
+		child, ok = j.extend(parent, 1)
+		if ok && !willDo(shardOf(child.head.id)) {
+			others = append(others, child)
+			ok = false
 		}
 		return ok
 	})
@@ -65,7 +67,8 @@ func (f *forcing) collect() {
 // shard lost nothing, so its snapshot alone must keep the parent.
 func TestForcedStartOfAParentsShard(t *testing.T) {
 	f, j := staged(t, local.Options{})
-	parent, child := f.templates[0], saved{}
+	parent := f.templates[0]
+	child := saved{}
 	home := shardOf(parent.head.id)
 	f.lose(home[1:], func() { child = j.forkUntil(parent.head, func(shard string) bool { return shard != home }) })
 	f.recover()
@@ -130,7 +133,9 @@ func TestForcedStartAndNewShards(t *testing.T) {
 		f.local(err)
 		f.await("a shard is added", func() bool { return len(f.status().Shards) == shards })
 	}
-	parent, child, forgotten := j.forkUntil(nil, on("l0")), saved{}, job{churn: f.churn}
+	parent := j.forkUntil(nil, on("l0"))
+	child := saved{}
+	forgotten := job{churn: f.churn}
 	f.lose("0", func() {
 		grow(4)
 		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
@@ -230,7 +235,8 @@ func TestForcedStartThatLosesASilentHost(t *testing.T) {
 	a.beat(forgotten)
 	a.beat(a.register(dying, "1")) // its number is higher, so its turn comes after the other's
 	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
-		if each(living, a.beat); time.Since(began) > time.Minute {
+		each(living, a.beat)
+		if time.Since(began) > time.Minute {
 			t.Fatal("the silent host was not fenced")
 		}
 	}

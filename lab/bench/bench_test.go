@@ -24,7 +24,8 @@ import (
 // small is the standard workload, shrunk until all of it happens within seconds.
 func small(t *testing.T) Options {
 	w := worker.Standard()
-	w.Holders, w.Holds = 6, 40
+	w.Holders = 6
+	w.Holds = 40
 	w.HoldFor = worker.Range{Min: 100 * time.Millisecond, Max: 500 * time.Millisecond}
 	w.LiveFor = worker.Range{Min: 200 * time.Millisecond, Max: time.Second}
 	w.ReplayAfter = time.Second
@@ -79,7 +80,9 @@ func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 func TestACrashIsAViolationAndARunWithoutGarbageIsNotHeld(t *testing.T) {
 	t.Parallel()
 	o := small(t)
-	o.Local.Shards, o.Duration, o.Workload.PinShare = 1, time.Second, 1
+	o.Local.Shards = 1
+	o.Duration = time.Second
+	o.Workload.PinShare = 1
 	o.Scenario = func(_ context.Context, t *target) (event, error) {
 		return func(context.Context) (any, error) {
 			node := t.own.Nodes()[2]
@@ -125,7 +128,8 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 	var parts sync.WaitGroup
 	for i, path := range paths {
 		part := o
-		part.Part, part.Workers = i+1, i+1
+		part.Part = i + 1
+		part.Workers = i + 1
 		parts.Go(func() {
 			record, err := Run(t.Context(), part)
 			if err == nil {
@@ -176,7 +180,8 @@ func TestLostBytesAndAStuckCollectorAreSeen(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	o.Workload.GiveUpAfter, o.Workload.Holds = time.Second, 600 // of which 12 are read
+	o.Workload.GiveUpAfter = time.Second // of which 12 are read
+	o.Workload.Holds = 600
 	r := mustRun(t, o).Result
 	why := strings.Join(r.NotHeld, ", ")
 	if r.Violations == 0 || r.NeverReclaimed == 0 || !strings.Contains(why, "reclaim p99") || !strings.Contains(why, "backlog") {

@@ -44,7 +44,8 @@ func startFleet(ctx context.Context, o Options, setup worker.Setup) (*fleet, err
 	ready := make(chan struct{}, o.Workers)
 	for i := range o.Workers {
 		// A part has the same share of the snapshots however many workers it runs.
-		setup.Index, setup.Count = o.Part-1+i*o.Parts, o.Workers*o.Parts
+		setup.Index = o.Part - 1 + i*o.Parts
+		setup.Count = o.Workers * o.Parts
 		if err := f.spawn(i, setup, ready); err != nil {
 			return nil, f.abort(err)
 		}
@@ -62,7 +63,8 @@ func startFleet(ctx context.Context, o Options, setup worker.Setup) (*fleet, err
 func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err error) {
 	binary := f.options.Local.Binary
 	if binary == "" {
-		if binary, err = os.Executable(); err != nil {
+		binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -83,7 +85,8 @@ func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err err
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	f.orders, f.pids = append(f.orders, gob.NewEncoder(in)), append(f.pids, cmd.Process.Pid)
+	f.orders = append(f.orders, gob.NewEncoder(in))
+	f.pids = append(f.pids, cmd.Process.Pid)
 	f.group.Go(func() error {
 		f.listen(i, out, ready)
 		if err := cmd.Wait(); err != nil {

@@ -66,7 +66,8 @@ func usage(pids []int) (cpu float64, peak int64) {
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ := p.Stat()
 			status, _ := p.NewStatus()
-			cpu, peak = cpu+stat.CPUTime(), max(peak, int64(status.VmHWM))
+			cpu = cpu + stat.CPUTime()
+			peak = max(peak, int64(status.VmHWM))
 		}
 	}
 	return cpu, peak
@@ -91,7 +92,8 @@ func (g gauges) catalogUntil(end gauges) Catalog {
 }
 
 func (r *run) cost(s step) Cost {
-	a, b := s.before, s.after
+	a := s.before
+	b := s.after
 	tenths := func(x float64) float64 { return math.Round(x*10) / 10 }
 	c := Cost{
 		Over:     tenths(b.at.Sub(a.at).Seconds()),

@@ -49,7 +49,8 @@ func Load(ctx context.Context, o Options) error {
 // catalog returns the forest that the cluster has, after loading it if need be,
 // and how far in its order earlier runs have deleted snapshots.
 func (t *target) catalog(ctx context.Context) (f *forest.Forest, frontier int, err error) {
-	switch f, err = t.readManifest(ctx); {
+	f, err = t.readManifest(ctx)
+	switch {
 	case err != nil:
 		return nil, 0, err
 	case f != nil:
@@ -127,7 +128,8 @@ func (t *target) loadTree(ctx context.Context, f *forest.Forest, i int) error {
 	if err != nil {
 		return err
 	}
-	tree, shape := &f.Real[i], f.Shape(i)
+	tree := &f.Real[i]
+	shape := f.Shape(i)
 	for n, c := range shape {
 		parent := ""
 		if c.Parent >= 0 {
@@ -154,7 +156,8 @@ func publish(
 		return nil, id, err
 	}
 	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
-	if layers, err = worker.CheckDraft(draft); err != nil {
+	layers, err = worker.CheckDraft(draft)
+	if err != nil {
 		return nil, id, err
 	}
 	snapshot, err := draft.Publish(ctx, namespace, labels)
@@ -173,7 +176,8 @@ func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int
 	// The cluster may be busy with the filler for long, and without this the load is lost.
 	ctx, cancel := context.WithTimeout(ctx, 30*adminTimeout)
 	defer cancel()
-	source, labels := client.Bytes(forest.RealKind, data.Bytes()), map[string]string{"layers": strconv.Itoa(layers)}
+	source := client.Bytes(forest.RealKind, data.Bytes())
+	labels := map[string]string{"layers": strconv.Itoa(layers)}
 	_, _, err := publish(ctx, t.host, "", []client.Source{source}, manifestNamespace, labels)
 	return err
 }
@@ -194,7 +198,8 @@ func (t *target) readManifest(ctx context.Context) (*forest.Forest, error) {
 			return nil, err
 		}
 		data, err := hold.Read(ctx, 0)
-		if err = errors.Join(err, hold.Release(ctx)); err != nil {
+		err = errors.Join(err, hold.Release(ctx))
+		if err != nil {
 			return nil, err
 		}
 		f := new(forest.Forest)

@@ -190,7 +190,8 @@ func Merge(paths []string) (*Record, error) {
 		}
 		seen[part.Part] = true
 	}
-	sum.Part, sum.Parts = 1, 1
+	sum.Part = 1
+	sum.Parts = 1
 	sum.Result.Verdict = sum.Timeline.Conclude(sum.Result.Rate, sum.Span, sum.Result.Collector)
 	return sum, nil
 }

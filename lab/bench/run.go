@@ -47,7 +47,8 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	}
 	var event event
 	if o.Scenario != nil {
-		if event, err = o.Scenario(ctx, t); err != nil {
+		event, err = o.Scenario(ctx, t)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +86,8 @@ func (r *run) measure(record *Record, event event) (err error) {
 		steps = r.search()
 	} else {
 		steps = make([]step, 1)
-		if steps[0], record.Result.Scenario, err = r.steady(event); err != nil {
+		steps[0], record.Result.Scenario, err = r.steady(event)
+		if err != nil {
 			return r.fleet.abort(err)
 		}
 	}
@@ -94,7 +96,8 @@ func (r *run) measure(record *Record, event event) (err error) {
 	if err := r.fleet.end(); err != nil {
 		return err
 	}
-	record.Epoch, record.Timeline = r.fleet.epoch, r.fleet.timeline
+	record.Epoch = r.fleet.epoch
+	record.Timeline = r.fleet.timeline
 	crashes := r.crashes()
 	record.Timeline.At(record.Seconds).Counts[score.Violations] += int64(len(crashes))
 	record.Result.Notes = append(crashes, r.fleet.notes...)
@@ -113,7 +116,8 @@ func (r *run) steady(event event) (s step, outcome any, err error) {
 	r.fleet.await(from, nil)
 	s.before = r.gauges()
 	if event != nil {
-		if outcome, err = event(r.fleet.ctx); err != nil {
+		outcome, err = event(r.fleet.ctx)
+		if err != nil {
 			return s, nil, err
 		}
 		s.span.To = max(s.span.To, r.fleet.now()+1)
@@ -142,7 +146,8 @@ func (r *run) conclude(record *Record, steps []step) {
 				References: v.References, PinP99: v.PinP99, AddP99: v.AddP99,
 			})
 			if s.long && v.Held && s.rate > result.Capacity {
-				result.Capacity, headline = s.rate, s
+				result.Capacity = s.rate
+				headline = s
 			}
 		}
 		for _, s := range result.Steps {

@@ -43,7 +43,8 @@ func Purge(layers int) Scenario {
 			if err == nil {
 				err = inLanes(len(g.chains), chainsAtOnce, func(i int) error { return g.awaitRoot(ctx, i) })
 			}
-			took, n := time.Since(began).Seconds(), len(g.chains)*meanDepth
+			took := time.Since(began).Seconds()
+			n := len(g.chains) * meanDepth
 			if err == nil {
 				err = g.expectGone(ctx)
 			}
@@ -119,7 +120,8 @@ func spaced(n int, within time.Duration, do func(i int) error) (times score.Hist
 			took := time.Since(due)
 			mu.Lock()
 			defer mu.Unlock()
-			if times.Record(took); err != nil {
+			times.Record(took)
+			if err != nil {
 				failure = err
 			}
 		})
@@ -157,7 +159,8 @@ func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
 		client: t.client, repository: ids.Repository(topology.Repository),
 		chains: make([][]forest.Layer, chains), snapshots: make([]ids.Snapshot, chains),
 	}
-	if g.buckets, err = store.OpenAll(t.stores); err != nil {
+	g.buckets, err = store.OpenAll(t.stores)
+	if err != nil {
 		return nil, err
 	}
 	t.say("publishing %d chains of %d layers", chains, depth)
@@ -166,7 +169,8 @@ func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
 		if err != nil {
 			return err
 		}
-		if g.chains[i], g.snapshots[i], err = publish(ctx, host, "", worker.FreshLayers(depth), worker.Namespace, nil); err != nil {
+		g.chains[i], g.snapshots[i], err = publish(ctx, host, "", worker.FreshLayers(depth), worker.Namespace, nil)
+		if err != nil {
 			return err
 		}
 		return g.look(ctx, g.chains[i][0]) // so that it is not missing from the start

@@ -54,12 +54,14 @@ func (b *bracket) next() float64 {
 // findCapacity finds the neighbourhood of the limit with short steps, and then
 // closes in with long ones. It learns the share of its time that is used up from spent.
 func findCapacity(rate float64, try func(rate float64, long bool) bool, spent func() float64) {
-	rough, doubted := bracket{stride: 2}, false
+	rough := bracket{stride: 2}
+	doubted := false
 	for ; !rough.within(resolution*resolution) && spent() < roughShare && rate >= lowestRate; rate = rough.next() {
 		held := try(rate, false)
 		if !held && !doubted {
 			// One stall can spoil a short step, and this one would halve the range.
-			held, doubted = try(rate, false), true
+			held = try(rate, false)
+			doubted = true
 		}
 		rough.note(rate, held)
 	}
@@ -101,7 +103,8 @@ func (r *run) search() (steps []step) {
 
 // try runs one step, and cuts it short once it cannot be held.
 func (r *run) try(rate float64, long bool) step {
-	lead, length := 0, max(1, int(r.Duration.Seconds())/shortPart)
+	lead := 0
+	length := max(1, int(r.Duration.Seconds())/shortPart)
 	if long {
 		// The lead gives releases and deletions time to reach the new rate.
 		lead, length = int(r.Workload.LiveFor.Min.Seconds()), max(3, int(r.Duration.Seconds())/longPart)

@@ -9,7 +9,8 @@ func simulate(holds func(rate float64, long bool) bool) (capacity, spent float64
 		held := holds(rate, long)
 		switch {
 		case long && held:
-			capacity, spent = max(capacity, rate), spent+1.2/longPart
+			capacity = max(capacity, rate)
+			spent = spent + 1.2/longPart
 		case long:
 			spent += 0.7 / longPart
 		default:

@@ -59,7 +59,8 @@ func (t *target) connect(ctx context.Context) (err error) {
 	for _, s := range file.Stores() {
 		t.stores = append(t.stores, s.Store)
 	}
-	if t.client, err = client.New(client.Config{Nodes: t.nodes, Credential: t.credential}); err != nil {
+	t.client, err = client.New(client.Config{Nodes: t.nodes, Credential: t.credential})
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
@@ -83,7 +84,8 @@ func (t *target) connect(ctx context.Context) (err error) {
 
 func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 	if t.Local.Dir == "" {
-		if t.scratch, err = os.MkdirTemp("", "tidemark-bench-"); err != nil {
+		t.scratch, err = os.MkdirTemp("", "tidemark-bench-")
+		if err != nil {
 			return file, err
 		}
 		t.Local.Dir = t.scratch
@@ -94,14 +96,16 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 		c.Collector.MarkRest = 0
 		if !t.Workload.Collector {
 			const never = 1000 * time.Hour
-			c.Collector.MarkRest, c.Collector.ReconcileRest = never, never
+			c.Collector.MarkRest = never
+			c.Collector.ReconcileRest = never
 		}
 		if t.CacheMiB > 0 {
 			c.CacheMiB = t.CacheMiB
 		}
 	}
 	t.Local.Secure = t.Workload.Grants
-	if t.own, err = local.Start(ctx, t.Local); err != nil {
+	t.own, err = local.Start(ctx, t.Local)
+	if err != nil {
 		return file, err
 	}
 	t.credential = t.own.Admin()

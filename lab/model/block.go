@@ -35,7 +35,8 @@ func blockNext(s block, emit step[block]) {
 	}
 	if s.forces[0].copied {
 		_, n.blockRows = n.forces.take()
-		switch n.found, n.recorded = 0, 0; {
+		n.found, n.recorded = 0, 0
+		switch {
 		case is("skipFixedNumber"):
 			n.block++
 		case !is("keepsItsBlock"):
@@ -45,7 +46,8 @@ func blockNext(s block, emit step[block]) {
 	}
 	if number := int(s.block*blockSize + s.used); s.used < blockSize {
 		v := ""
-		if n.used, n.given = s.used+1, s.given|1<<number; n.given == s.given {
+		n.used, n.given = s.used+1, s.given|1<<number
+		if n.given == s.given {
 			v = givenTwice
 		}
 		do("register", number, v)
@@ -57,11 +59,13 @@ func blockNext(s block, emit step[block]) {
 			lacking = b == s.block+1
 		}
 		if s.used == blockSize && lacking {
-			n.found, n.puts = s.found|bit, s.puts|bit
+			n.found = s.found | bit
+			n.puts = s.puts | bit
 			do("find", int(b), "")
 		}
 		if s.puts&bit != 0 {
-			n.bucket, n.recorded = s.bucket|bit, s.recorded|s.found&bit
+			n.bucket = s.bucket | bit
+			n.recorded = s.recorded | s.found&bit
 			do("record", int(b), "")
 		}
 		ready := s.recorded&bit != 0 || s.found&bit != 0 && is("issuesBeforeRecording")

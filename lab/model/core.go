@@ -89,7 +89,8 @@ func (s core) requests(do, commit step[core]) {
 		if named >= 0 && s.l[named].state == absent {
 			continue
 		}
-		n, name := s, [4]string{"add", "add", "pin", "publish"}[t]
+		n := s
+		name := [4]string{"add", "add", "pin", "publish"}[t]
 		switch {
 		case is("sealBeforeLookup") && t == 3 && !s.usable(2):
 			v := answer(&n.told[t], refusedCondemned, false)
@@ -152,7 +153,9 @@ func (s core) shardEvents(commit step[core]) {
 		commit("fence", 0, false, n, "")
 	}
 	if n := s; s.limbo != 0 && s.usable(int(s.limbo-1)) {
-		n.l[s.limbo-1].state, n.l[s.limbo-1].checked, n.limbo = condemned, false, 0
+		n.l[s.limbo-1].state = condemned
+		n.l[s.limbo-1].checked = false
+		n.limbo = 0
 		commit("lateCommitLands", int(s.limbo-1), false, n, "")
 	}
 }
@@ -166,11 +169,13 @@ func (s core) layerEvents(do, commit step[core]) {
 		n := s
 		n.l[i].object = true
 		do("PUT", i, false, n, "")
-		if n = s; l.state == open && (l.object || is("sealUnchecked")) {
+		n = s
+		if l.state == open && (l.object || is("sealUnchecked")) {
 			n.l[i].checked = true
 			do("sealCheck", i, false, n, "")
 		}
-		if n = s; l.checked && (i == 0 || s.l[i-1].state == sealed) && (l.state == open || is("sealBlind")) {
+		n = s
+		if l.checked && (i == 0 || s.l[i-1].state == sealed) && (l.state == open || is("sealBlind")) {
 			n.l[i].state, n.l[i].checked, n.l[i].wasSealed = sealed, false, is("uncondemn")
 			commit("seal", i, false, n, "")
 		}
@@ -178,35 +183,45 @@ func (s core) layerEvents(do, commit step[core]) {
 			n = s
 			n.limbo = uint8(i + 1)
 			do("condemnTimesOut", i, false, n, "")
-			if n = s; is("noRecheck") {
+			n = s
+			if is("noRecheck") {
 				n.marked = uint8(i + 1)
 				do("mark", i, true, n, "")
 			}
 		}
 		// Any layer may be proposed at any time: the mark is never trusted.
-		if n = s; s.usable(i) && (!s.referenced(i) || int(s.marked) == i+1) {
+		n = s
+		if s.usable(i) && (!s.referenced(i) || int(s.marked) == i+1) {
 			n.l[i].state, n.l[i].checked = condemned, l.checked && is("sealBlind")
 			commit("condemn", i, true, n, "")
 		}
 		childless := !s.hasDyingChild(i) || is("parentEarly")
-		if n = s; l.state == condemned && childless || is("adoptOutsideArbiter") && l.state == open && l.object {
+		n = s
+		if l.state == condemned && childless || is("adoptOutsideArbiter") && l.state == open && l.object {
 			n.l[i].deleting = true
 			do("sendDELETE", i, true, n, "")
 		}
-		if n = s; l.deleting {
-			n.l[i].object, n.l[i].acked = false, true
+		n = s
+		if l.deleting {
+			n.l[i].object = false
+			n.l[i].acked = true
 			do("DELETE", i, l.state == condemned, n, "")
 		}
-		if n = s; l.acked && l.state == condemned {
-			n.l[i].state, n.l[i].orphan, n.l[i].wasSealed = deleted, false, false
+		n = s
+		if l.acked && l.state == condemned {
+			n.l[i].state = deleted
+			n.l[i].orphan = false
+			n.l[i].wasSealed = false
 			commit("confirm", i, true, n, "")
 		}
-		if n = s; l.state == deleted {
+		n = s
+		if l.state == deleted {
 			n.l[i].state = forgotten
 			commit("forget", i, true, n, "")
 		}
 		// A listing may be stale, so adoption does not need the object to exist.
-		if n = s; l.state >= deleted && !is("noReconciler") {
+		n = s
+		if l.state >= deleted && !is("noReconciler") {
 			n.l[i].state, n.l[i].orphan = condemned, !is("strayCountsAsChild")
 			commit("adopt", i, l.object, n, "")
 		}

@@ -85,7 +85,9 @@ func explore[S comparable](init S, next func(S, step[S]), clean func(S) bool) Re
 			to, seen := index[s]
 			if !seen {
 				to = int32(len(g.states))
-				index[s], g.states, g.from = to, append(g.states, s), append(g.from, at)
+				index[s] = to
+				g.states = append(g.states, s)
+				g.from = append(g.from, at)
 			}
 			if fair {
 				g.fairEdges = append(g.fairEdges, [2]int32{at, to})
@@ -111,7 +113,8 @@ func (g *graph[S]) stuck(clean func(S) bool) int {
 		changed = false
 		for _, e := range slices.Backward(g.fairEdges) {
 			if good[e[1]] && !good[e[0]] {
-				good[e[0]], changed = true, true
+				good[e[0]] = true
+				changed = true
 			}
 		}
 	}

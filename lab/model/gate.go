@@ -128,9 +128,11 @@ func (sh shape) start() gate {
 	for i := range sh.replicas {
 		s.replicas[i] = replica{term: 1, log: 1}
 	}
-	s.replicas[0].runs, s.replicas[sh.replicas-1].odd = 1, sh.change != 0
+	s.replicas[0].runs = 1
+	s.replicas[sh.replicas-1].odd = sh.change != 0
 	if sh.newcomer {
-		s.replicas[sh.replicas-1], s.restarts = replica{odd: true, restart: 1}, 1
+		s.replicas[sh.replicas-1] = replica{odd: true, restart: 1}
+		s.restarts = 1
 	}
 	return sh.tidy(s)
 }
@@ -171,7 +173,8 @@ func (sh shape) majority(s *gate, newList bool, counts func(replica) bool) bool 
 	margin := 0
 	for _, r := range s.replicas[:sh.replicas] {
 		if sh.votes(r, newList) {
-			if margin--; counts(r) {
+			margin--
+			if counts(r) {
 				margin += 2
 			}
 		}
@@ -208,10 +211,14 @@ func (sh shape) termsToStandIn(s *gate, c replica) (terms []uint8) {
 func (sh shape) raft(s gate, i int, emit step[gate]) {
 	r := s.replicas[i]
 	for _, term := range sh.termsToStandIn(&s, r) {
-		n, k := s, int(s.stood)
+		n := s
+		k := int(s.stood)
 		me := &n.replicas[i]
-		me.term, me.runs, me.voted = term, 1<<k, r.voted|1<<k
-		n.campaigns[k].term, n.stood = me.term, s.stood+1
+		me.term = term
+		me.runs = 1 << k
+		me.voted = r.voted | 1<<k
+		n.campaigns[k].term = me.term
+		n.stood = s.stood + 1
 		violation := sh.count(&n, i)
 		emit("stand", k, false, n, violation)
 	}
@@ -219,8 +226,10 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 		if c.runs == 0 {
 			continue
 		}
-		n, k := s, bits.TrailingZeros8(c.runs)
-		me, name := &n.replicas[i], "vote"
+		n := s
+		k := bits.TrailingZeros8(c.runs)
+		me := &n.replicas[i]
+		name := "vote"
 		switch elected := s.campaigns[k].elected; {
 		case i == j:
 			sh.write(s, i, emit)
@@ -235,7 +244,8 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 		default:
 			continue
 		}
-		me.term, me.runs = c.term, 0
+		me.term = c.term
+		me.runs = 0
 		violation := sh.count(&n, j)
 		emit(name, k, false, n, violation)
 	}
@@ -258,7 +268,8 @@ func (sh shape) write(s gate, i int, emit step[gate]) {
 	n := s
 	violation := sh.count(&n, i)
 	emit("write", k, false, n, violation)
-	if n = s; sh.change != 0 && leader.log&s.changes == 0 && !leader.odd {
+	n = s
+	if sh.change != 0 && leader.log&s.changes == 0 && !leader.odd {
 		n.changes |= e
 		violation = sh.count(&n, i)
 		emit("changeMembers", k, false, n, violation)
@@ -267,7 +278,8 @@ func (sh shape) write(s gate, i int, emit step[gate]) {
 
 func (s *gate) append(i int, e entries) {
 	r := &s.replicas[i]
-	if r.log, r.acked = r.log|e, r.acked|e; r.knows {
+	r.log, r.acked = r.log|e, r.acked|e
+	if r.knows {
 		s.informed |= e
 	}
 }
@@ -281,7 +293,8 @@ func (sh shape) count(s *gate, i int) (violation string) {
 			return twoLeaders
 		}
 		s.append(i, 1<<(2*k))
-		s.campaigns[k].elected, s.campaigns[k].log = true, c.log
+		s.campaigns[k].elected = true
+		s.campaigns[k].log = c.log
 	}
 	for e := 2 * k; e < 2*k+2; e++ {
 		if c.log&^s.counted&(1<<e) != 0 && sh.majority(s, c.knows, func(r replica) bool { return r.acked&(1<<e) != 0 }) {
@@ -335,7 +348,8 @@ func (sh shape) tidy(s gate) gate {
 	}
 	for i := range sh.replicas {
 		r := &s.replicas[i]
-		if r.voted, r.acked = r.voted&electing, r.acked&pending; s.position(r.log) >= r.floor {
+		r.voted, r.acked = r.voted&electing, r.acked&pending
+		if s.position(r.log) >= r.floor {
 			r.floor = 0
 		}
 		if s.position(r.log) >= r.refill {

@@ -59,7 +59,8 @@ func (s *gate) written(log entries) bool {
 // survives is the gate's assumption: some voter's disk has all that is
 // committed, and some voter of the old list still knows of a change.
 func (sh shape) survives(s *gate) bool {
-	changed, all := s.committed&s.changes, s.replicas[:sh.replicas]
+	changed := s.committed & s.changes
+	all := s.replicas[:sh.replicas]
 	return slices.ContainsFunc(all, func(r replica) bool {
 		return sh.votes(r, changed != 0) && sh.votes(r, r.knows) && s.committed&^r.log == 0
 	}) &&
@@ -104,7 +105,8 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 		commits := me.barrier&s.counted&(2<<(2*k)) != 0 ||
 			sh.majority(&s, leader.knows, func(r replica) bool { return r.restart == 0 && r.term == leader.term })
 		if n, violation := s, ""; commits || is("welcomeWithoutCommit") {
-			if n.welcomed |= leader.runs; s.followed&leader.runs != 0 {
+			n.welcomed |= leader.runs
+			if s.followed&leader.runs != 0 {
 				violation = remembered
 			}
 			sh.admit(&n, i, pass{leader.term, 2 * leader.term})
@@ -150,7 +152,8 @@ func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
 		if !newList && (r.knows || r.shuns) && !is("ownListOnly") {
 			return p, false
 		}
-		if p.term = max(p.term, r.term+1); voter && (sh.votes(r, r.knows) || is("floorFromALearner")) {
+		p.term = max(p.term, r.term+1)
+		if voter && (sh.votes(r, r.knows) || is("floorFromALearner")) {
 			p.floor = max(p.floor, s.position(r.log))
 			all[j].shuns = newList && sh.change < 0 && !is("removedIsHeard")
 		}
@@ -159,12 +162,14 @@ func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
 }
 
 func (sh shape) askOne(s gate, i int, emit step[gate]) {
-	number, all := s.replicas[i].restart-1, true
+	number := s.replicas[i].restart - 1
+	all := true
 	for j, r := range s.replicas[:sh.replicas] {
 		if n := s; r.told&(1<<number) == 0 {
 			p := &n.polls[number]
 			p.term, p.floor = max(p.term, r.term+1), max(p.floor, s.position(r.log))
-			n.replicas[j].told, all = r.told|1<<number, false
+			n.replicas[j].told = r.told | 1<<number
+			all = false
 			emit("tell", int(number), true, n, "")
 		}
 	}
@@ -179,7 +184,9 @@ func (sh shape) admit(s *gate, i int, p pass) {
 	for j := range s.replicas {
 		s.replicas[j].told &^= 1 << (r.restart - 1)
 	}
-	s.polls[r.restart-1], r.restart, r.barrier = pass{}, 0, 0
+	s.polls[r.restart-1] = pass{}
+	r.restart = 0
+	r.barrier = 0
 	r.marked = false
 	if sh.loses != 0 && (r.log == 0 || r.refill != 0) && !is("partLogCounts") {
 		r.refill = p.floor

@@ -51,10 +51,14 @@ func (s *horizon) accept(skew int8) bool {
 		return false
 	}
 	if !t.any {
-		t.any, t.oldest, t.newest = true, skew, skew
+		t.any = true
+		t.oldest = skew
+		t.newest = skew
 	}
-	t.oldest, t.prompt = min(t.oldest, skew), t.prompt || skew == 0
-	if t.newest = max(t.newest, skew); !is("newestToken") {
+	t.oldest = min(t.oldest, skew)
+	t.prompt = t.prompt || skew == 0
+	t.newest = max(t.newest, skew)
+	if !is("newestToken") {
 		t.newest = 0
 	}
 	return true
@@ -92,9 +96,11 @@ func (s *horizon) witness() (skew int8, ok bool) {
 		switch {
 		case !t.any:
 		case is("newestToken") && (!ok || t.newest > skew):
-			skew, ok = t.newest, true
+			skew = t.newest
+			ok = true
 		case !is("newestToken") && (!ok || says < skew):
-			skew, ok = says, true
+			skew = says
+			ok = true
 		}
 	}
 	return skew, ok
@@ -141,7 +147,9 @@ func horizonNext(s horizon, emit step[horizon]) {
 		return
 	}
 	n := s
-	n.down, n.ran, n.ticks = true, 0, [window + 1]tick{}
+	n.down = true
+	n.ran = 0
+	n.ticks = [window + 1]tick{}
 	emit("stop", 0, false, n, "")
 
 	n = s
@@ -152,7 +160,8 @@ func horizonNext(s horizon, emit step[horizon]) {
 		n = s
 		n.accept(skew)
 		emit("otherToken", int(skew), skew == 0, n, "")
-		if n = s; !s.token.born {
+		n = s
+		if !s.token.born {
 			n.token = token{born: true, right: skew == 0, age: -skew}
 			emit("makeToken", int(skew), false, n, "")
 		}
@@ -163,7 +172,9 @@ func horizonNext(s horizon, emit step[horizon]) {
 }
 
 func (s horizon) followToken(emit step[horizon]) {
-	n, t, v := s, s.token, ""
+	n := s
+	t := s.token
+	v := ""
 	below := t.age > s.lag
 	switch {
 	case t.recorded:
@@ -178,7 +189,8 @@ func (s horizon) followToken(emit step[horizon]) {
 		if t.executed {
 			v = "executed twice"
 		}
-		n.token.recorded, n.token.executed = true, true
+		n.token.recorded = true
+		n.token.executed = true
 	}
 	emit("request", 0, false, n, v)
 }

@@ -10,42 +10,53 @@ type join struct {
 func joinNext(s join, emit step[join]) {
 	n := s
 	if !s.recorded {
-		n.recorded, n.targeted = true, s.listed
+		n.recorded = true
+		n.targeted = s.listed
 		emit("recordFence", 0, true, n, "")
 	}
-	if n = s; s.targeted {
+	n = s
+	if s.targeted {
 		n.knows = true
 		emit("driveFence", 0, true, n, "")
 	}
-	if n = s; s.recorded && (!s.targeted || s.knows || is("replyOnRecord")) {
+	n = s
+	if s.recorded && (!s.targeted || s.knows || is("replyOnRecord")) {
 		n.replied = true
 		emit("fenceReply", 0, true, n, "")
 	}
-	if n = s; !s.copied && (s.listed || is("copyThenList")) {
-		n.copied, n.knows = true, s.knows || s.recorded
+	n = s
+	if !s.copied && (s.listed || is("copyThenList")) {
+		n.copied = true
+		n.knows = s.knows || s.recorded
 		emit("copyFences", 0, true, n, "")
 	}
-	if n = s; s.copied || !is("copyThenList") {
+	n = s
+	if s.copied || !is("copyThenList") {
 		n.listed = true
 		emit("listShard", 0, true, n, "")
 	}
-	if n = s; s.listed && s.copied && !s.knows {
+	n = s
+	if s.listed && s.copied && !s.knows {
 		v := ""
-		if n.holdOn = true; s.replied {
+		n.holdOn = true
+		if s.replied {
 			v = "grant after FenceHost replied"
 		}
 		emit("grant", 0, false, n, v)
 	}
-	if n = s; s.knows {
+	n = s
+	if s.knows {
 		n.holdOn = false
 		emit("releaseBatch", 0, true, n, "")
 	}
-	home, v := 0, ""
+	home := 0
+	v := ""
 	if s.listed && is("homeRecomputed") {
 		home = 1
 	}
 	n = s
-	if n.homes[home] = true; n.homes[0] && n.homes[1] {
+	n.homes[home] = true
+	if n.homes[0] && n.homes[1] {
 		v = "executed twice"
 	}
 	emit("addRoot", home, false, n, v)

@@ -62,7 +62,8 @@ func linkNext(s link, emit step[link]) {
 	n = s
 	n.head = false
 	do("deleteSnapshot", 0, true, n, "")
-	if n = s; !s.head && !s.k[0].holdA && !s.k[1].holdA {
+	n = s
+	if !s.head && !s.k[0].holdA && !s.k[1].holdA {
 		n.parent = condemned
 		do("condemnParent", 0, true, n, "")
 	}
@@ -80,11 +81,13 @@ func (s link) requests(do step[link]) {
 		case s.horizonA:
 			v = answer(&n.r[t].told, expired, r.held)
 		default:
-			n.r[t].forwardA, n.r[t].sent = true, true
+			n.r[t].forwardA = true
+			n.r[t].sent = true
 		}
 		do("requestAtA", t, false, n, v)
 		alone := is("forwardExpiresAlone")
-		if n = s; r.forwardA && s.horizonA && (alone || s.horizonB && r.recordB == undecided) {
+		n = s
+		if r.forwardA && s.horizonA && (alone || s.horizonB && r.recordB == undecided) {
 			n.r[t].forwardA = false
 			do("dropForward", t, false, n, "")
 		}
@@ -100,10 +103,12 @@ func (s link) requests(do step[link]) {
 			n.r[t].child = condemned
 			do("condemnChild", t, true, n, "")
 		case r.child == condemned:
-			n.r[t].child, n.r[t].via = deleted, 0
+			n.r[t].child = deleted
+			n.r[t].via = 0
 			do("childDeleted", t, true, n, "")
 		}
-		if n = s; !r.held && s.horizonB {
+		n = s
+		if !r.held && s.horizonB {
 			n.r[t].recordB = undecided
 			do("dropRecordB", t, false, n, "")
 		}
@@ -117,7 +122,9 @@ func (s link) requestAtB(t int, do step[link]) {
 		n.r[t].recordB = out
 		v := answer(&n.r[t].told, out, false)
 		if out == granted {
-			n.r[t].child, n.r[t].via, n.r[t].held = open, uint8(via), true
+			n.r[t].child = open
+			n.r[t].via = uint8(via)
+			n.r[t].held = true
 		}
 		if out != granted && is("forwardExpiresAlone") {
 			return
@@ -168,39 +175,50 @@ func (s link) links(do step[link]) {
 		case rec != undecided || s.linkHorizonA:
 			n.k[k].pinNo = true
 		case s.parent == sealed:
-			n.k[a].recordA, n.k[a].holdA, n.k[k].pinOK = granted, true, true
+			n.k[a].recordA = granted
+			n.k[a].holdA = true
+			n.k[k].pinOK = true
 		default:
-			n.k[a].recordA, n.k[k].pinNo = refusedCondemned, true
+			n.k[a].recordA = refusedCondemned
+			n.k[k].pinNo = true
 		}
 		do("linkPinAtA", k, l.state != gone, n, "")
-		if n = s; l.pinOK && (l.state == pending || l.state == dying && is("liveBlind")) {
+		n = s
+		if l.pinOK && (l.state == pending || l.state == dying && is("liveBlind")) {
 			n.k[k].state = live
 			do("linkLive", k, true, n, "")
 		}
-		if n = s; (l.state == pending || l.state == live) && !s.hasChild(k, open) {
+		n = s
+		if (l.state == pending || l.state == live) && !s.hasChild(k, open) {
 			n.k[k].state = dying
 			do("condemnLink", k, true, n, "")
 		}
 		// Settling repeats the pin until it has an answer, then releases that hold.
 		// It waits until the deletions of the link's children are confirmed.
 		childless := !s.hasChild(k, condemned) || is("linkIgnoresCondemnedChild")
-		if n = s; l.state == dying && childless && (l.pinOK || is("releaseWithoutTombstone")) {
+		n = s
+		if l.state == dying && childless && (l.pinOK || is("releaseWithoutTombstone")) {
 			n.k[k].release = true
 			do("sendRelease", k, true, n, "")
 		}
-		if n = s; l.release {
-			n.k[a].holdA, n.k[k].relDone = false, true
+		n = s
+		if l.release {
+			n.k[a].holdA = false
+			n.k[k].relDone = true
 			do("releaseAtA", k, l.state == dying, n, "")
 		}
-		if n = s; l.state == dying && (l.relDone || l.pinNo) {
+		n = s
+		if l.state == dying && (l.relDone || l.pinNo) {
 			n.k[k].state = gone
 			do("linkGone", k, true, n, "")
 		}
-		if n = s; !l.holdA && (s.linkHorizonA || is("linkRecordExpiresByWindow")) {
+		n = s
+		if !l.holdA && (s.linkHorizonA || is("linkRecordExpiresByWindow")) {
 			n.k[k].recordA = undecided
 			do("dropLinkRecord", k, false, n, "")
 		}
-		if n = s; is("linkHolderFenceable") {
+		n = s
+		if is("linkHolderFenceable") {
 			n.k[k].holdA = false
 			do("publicFenceOrRelease", k, false, n, "")
 		}

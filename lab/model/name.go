@@ -30,7 +30,8 @@ func nameNext(s name, emit step[name]) {
 			n.named[i] = false
 			take("removeName", i, n)
 		case hasName, s.prepared[s.open], is("anyTicketWillDo") && s.prepare != 0:
-			n.named[i], n.decided[i] = true, true
+			n.named[i] = true
+			n.decided[i] = true
 			if !hasName {
 				n.open = 0
 			}
@@ -43,14 +44,16 @@ func nameNext(s name, emit step[name]) {
 	}
 	for t := uint8(0); t <= s.issued; t++ {
 		if n := s; t > 0 && !s.deleted {
-			n.prepare, n.prepared[t] = max(s.prepare, t), true
+			n.prepare = max(s.prepare, t)
+			n.prepared[t] = true
 			if is("stampGoesBack") {
 				n.prepare = t
 			}
 			take("stamp", int(t), n)
 		}
 		if n := s; s.toClear[t] && !hasName {
-			if n.cleared[t] = true; s.open <= t && !is("ticketNotVoided") {
+			n.cleared[t] = true
+			if s.open <= t && !is("ticketNotVoided") {
 				n.open = 0
 			}
 			take("clear", int(t), n)

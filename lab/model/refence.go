@@ -36,7 +36,8 @@ func refenceNext(s refence, emit step[refence]) {
 				v = fencedGrant
 			}
 			if i == 2 { // holds on one shard are enough
-				n.hold[i], n.had[i] = true, true
+				n.hold[i] = true
+				n.had[i] = true
 			}
 			emit("grant", i, false, n, v)
 			n = s
@@ -60,14 +61,18 @@ func refenceNext(s refence, emit step[refence]) {
 // force loses the drain and the drive if lost is 1, the fence too if it is 2, and the holder and its hold if it is 3.
 func (s *refence) force(i, lost int) {
 	s.forcesLeft--
-	s.fenced[i], s.task[i] = s.fenced[i] && lost < 2, false
+	s.fenced[i] = s.fenced[i] && lost < 2
+	s.task[i] = false
 	s.hold[i] = lost == 0 && s.hold[i] || lost%3 != 0 && s.had[i]
 	if i == 0 {
 		s.driving = s.fenced[0] && (s.driving || lost == 1)
-		s.known, s.refuses = s.known && lost < 3, [3]bool{}
+		s.known = s.known && lost < 3
+		s.refuses = [3]bool{}
 	}
 	s.kept = s.kept && s.fenced != [3]bool{}
-	s.standing, s.recovering[i], s.lastForced = s.kept, true, uint8(i)
+	s.standing = s.kept
+	s.recovering[i] = true
+	s.lastForced = uint8(i)
 	s.prepareAgain(i)
 }
 
@@ -75,13 +80,18 @@ func (s *refence) fenceSteps(do taker) {
 	switch {
 	case !s.fenced[0]: // only a holder that is listed is sure to be fenced
 		fair := s.known
-		s.fenced[0], s.known, s.driving, s.kept = true, true, true, true
+		s.fenced[0] = true
+		s.known = true
+		s.driving = true
+		s.kept = true
 		do("recordFence", 0, fair)
 	case !s.driving:
-		s.standing, s.kept = true, true
+		s.standing = true
+		s.kept = true
 		do("fenceReply", 0, false)
 	case s.refuses[1] && s.refuses[2]:
-		s.driving, s.refuses = false, [3]bool{}
+		s.driving = false
+		s.refuses = [3]bool{}
 		do("driven", 0, true)
 	default:
 		s.sent = true
@@ -89,7 +99,8 @@ func (s *refence) fenceSteps(do taker) {
 	}
 	for i := 1; i < 3 && s.sent; i++ {
 		fair := s.driving
-		s.fenced[i], s.refuses[i] = true, s.driving
+		s.fenced[i] = true
+		s.refuses[i] = s.driving
 		do("refuse", i, fair)
 	}
 }
@@ -99,7 +110,8 @@ type turn struct{ from, to int }
 
 // twoRounds is spelt out here, because a pass changes other shards, and so their order matters.
 func twoRounds() []turn {
-	zero, others := []turn{{0, 1}, {0, 2}, {0, 0}}, []turn{{1, 0}, {1, 1}, {2, 0}, {2, 2}}
+	zero := []turn{{0, 1}, {0, 2}, {0, 0}}
+	others := []turn{{1, 0}, {1, 1}, {2, 0}, {2, 2}}
 	if is("shard0First") {
 		return slices.Concat(zero, others, zero, others)
 	}
@@ -108,17 +120,21 @@ func twoRounds() []turn {
 
 // prepareAgain spoils the rounds if it comes between a shard's two reports, and its finish if it comes later.
 func (s *refence) prepareAgain(i int) {
-	if s.finish[i] = false; s.heard[i] == passing {
-		s.turn, s.heard = 0, [3]uint8{}
+	s.finish[i] = false
+	if s.heard[i] == passing {
+		s.turn = 0
+		s.heard = [3]uint8{}
 	} else if s.heard[i] == passed {
 		s.heard[i] = changedSince
 	}
 }
 
 func (s *refence) coordinate(do taker) {
-	fair, turns := !s.recovered(), twoRounds()
+	fair := !s.recovered()
+	turns := twoRounds()
 	t := turns[s.turn]
-	if s.turn++; t.from != t.to {
+	s.turn++
+	if t.from != t.to {
 		s.tell(t)
 	} else if s.heard[t.from]++; t.from == 2 {
 		s.task[2] = true
@@ -129,7 +145,8 @@ func (s *refence) coordinate(do taker) {
 		s.turn = 0
 	}
 	do("passStep", t.from, fair)
-	s.turn, s.heard = 0, [3]uint8{}
+	s.turn = 0
+	s.heard = [3]uint8{}
 	do("startAgain", 0, true)
 }
 
@@ -153,7 +170,8 @@ func (s *refence) tell(t turn) {
 	if !s.fenced[t.from] || s.fenced[t.to] || t.from == 0 && is("shard0TellsNobody") || t.to == 0 && is("nobodyTellsShard0") {
 		return
 	}
-	if s.fenced[t.to] = true; t.to == 0 {
+	s.fenced[t.to] = true
+	if t.to == 0 {
 		s.known, s.driving = true, !is("toldNotDriven")
 	}
 }

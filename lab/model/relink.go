@@ -69,13 +69,20 @@ func newRelink(shards uint8, forced ...uint8) relink {
 func (s relink) built(layers int) relink {
 	for i := range layers {
 		o := &s.on[i]
-		o.layer, o.born, o.object = sealed, sealed, true
+		o.layer = sealed
+		o.born = sealed
+		o.object = true
 		if i > 0 {
-			o.link, o.token, o.issued, s.on[i-1].held = live, 1, 1, 1
+			o.link = live
+			o.token = 1
+			o.issued = 1
+			s.on[i-1].held = 1
 		}
 	}
 	top := &s.on[layers-1]
-	top.ref, top.owed, top.wanted = true, true, true
+	top.ref = true
+	top.owed = true
+	top.wanted = true
 	return s
 }
 
@@ -106,7 +113,8 @@ func (o *chainRows) whole() bool {
 }
 
 func (o *chainShard) newToken() {
-	if o.token, o.revived, o.pinned = o.issued+1, false, 0; o.token == 0 {
+	o.token, o.revived, o.pinned = o.issued+1, false, 0
+	if o.token == 0 {
 		panic("the model has run out of tokens")
 	}
 	o.issued |= o.token
@@ -126,10 +134,12 @@ func (o *chainRows) pin(t tokens) {
 func (o *chainRows) unpin(t tokens) { o.held, o.spent = o.held&^t, o.spent|o.held&t }
 
 func (s *relink) violation() string {
-	rows, bytes := true, true
+	rows := true
+	bytes := true
 	for i := range s.shards {
 		o := &s.on[i]
-		rows, bytes = rows && o.usable(), bytes && (o.object || o.born == open)
+		rows = rows && o.usable()
+		bytes = bytes && (o.object || o.born == open)
 		switch {
 		case o.wanted && !bytes:
 			return lostBytes
@@ -177,7 +187,11 @@ func (s *relink) force() int {
 			s.on[j].owed = false
 		}
 	}
-	o.chainRows, o.pinned, o.passing, o.answer, o.stalled = disk, 0, false, pinAnswer{}, pinAnswer{}
+	o.chainRows = disk
+	o.pinned = 0
+	o.passing = false
+	o.answer = pinAnswer{}
+	o.stalled = pinAnswer{}
 	o.paused, o.unscanned = !is("forcedCollects"), !is("noWalk")
 	o.revived = o.linked() && !is("revivedKeepsToken")
 	s.forced(i)
@@ -194,22 +208,30 @@ func (s *relink) grant(i int) {
 func (s *relink) layerSteps(i int, do taker) {
 	o := &s.on[i]
 	if o.born == absent && s.grants(i) && !o.marked() && (i == 0 || o.link == live || o.link == pending && o.pinned == o.token) {
-		o.layer, o.born = open, open
+		o.layer = open
+		o.born = open
 		if i > 0 {
-			o.link, o.pinned = live, 0
+			o.link = live
+			o.pinned = 0
 		}
 		if i == int(s.shards)-1 { // nothing rests on its seal
-			o.layer, o.born, o.object = sealed, sealed, true
+			o.layer = sealed
+			o.born = sealed
+			o.object = true
 		}
 		s.grant(i)
 		do("add", i, false)
 	}
 	if o.layer == open && (o.object || o.born == open) {
-		o.layer, o.born, o.object = sealed, sealed, true
+		o.layer = sealed
+		o.born = sealed
+		o.object = true
 		do("seal", i, false)
 	}
 	if o.ref {
-		o.ref, o.owed, o.wanted = false, false, false
+		o.ref = false
+		o.owed = false
+		o.wanted = false
 		do("release", i, true)
 	} else if o.layer == sealed && s.grants(i) && !o.marked() {
 		s.grant(i)
@@ -235,7 +257,8 @@ func (s *relink) layerSteps(i int, do taker) {
 			do("condemn", i, true)
 		}
 	case o.layer == condemned:
-		o.layer, o.object = deleted, false
+		o.layer = deleted
+		o.object = false
 		do("delete", i, true)
 	case o.object:
 		o.object = false
@@ -267,7 +290,8 @@ func (o *chainShard) condemnLink() {
 }
 
 func (s *relink) linkSteps(i int, do taker) {
-	o, parent := &s.on[i], &s.on[i-1]
+	o := &s.on[i]
+	parent := &s.on[i-1]
 	switch {
 	case o.issued == 0 && parent.born == sealed && s.grants(i):
 		o.link = pending
@@ -281,7 +305,9 @@ func (s *relink) linkSteps(i int, do taker) {
 		o.release |= o.token
 		do("sendRelease", i, true)
 	case o.link == dying && (parent.spent|parent.refused)&o.token != 0:
-		o.link, o.token, o.revived = noLink, 0, false
+		o.link = noLink
+		o.token = 0
+		o.revived = false
 		do("linkGone", i, true)
 	}
 	if o.link == pending && parent.held&o.token != 0 && (parent.whole() || is("firstPinIgnoresMarks")) {
@@ -301,20 +327,23 @@ func (s *relink) linkSteps(i int, do taker) {
 	}
 	if s.expiries > 0 && o.issued&^(parent.held|parent.spent) != 0 {
 		s.expiries--
-		parent.spent, parent.refused = o.issued&^parent.held, 0
+		parent.spent = o.issued &^ parent.held
+		parent.refused = 0
 		do("expire", i-1, false)
 	}
 }
 
 // disown is the slow task of a parent's shard, which looks for the holds of forgotten links.
 func (s *relink) disown(i int, t tokens) bool {
-	o, parent := &s.on[i], &s.on[i-1]
+	o := &s.on[i]
+	parent := &s.on[i-1]
 	runs := parent.task && !is("noChore") && (parent.passing || !is("choreOnlyInAPass"))
 	if !runs || parent.held&t == 0 || o.linked() && o.token == t || o.paused && !is("choreIgnoresPause") {
 		return false
 	}
 	if o.linked() && !is("choreOnlyAsks") {
-		if parent.pin(o.token); parent.held&o.token == 0 {
+		parent.pin(o.token)
+		if parent.held&o.token == 0 {
 			return true
 		}
 	}
@@ -335,7 +364,8 @@ func (s *relink) passSteps(i int, do taker) {
 		if is("passesOverlap") {
 			o.stalled = o.answer
 		}
-		o.passing, o.answer = false, pinAnswer{}
+		o.passing = false
+		o.answer = pinAnswer{}
 		s.beginPass(i)
 		do("passAgain", i, false)
 	default:
@@ -355,7 +385,8 @@ func (s *relink) passSteps(i int, do taker) {
 
 func (s *relink) beginPass(i int) {
 	o := &s.on[i]
-	o.passing, o.task = true, i < int(s.shards)-1
+	o.passing = true
+	o.task = i < int(s.shards)-1
 	s.begin(i)
 	if o.unscanned && o.layer == sealed && !o.object {
 		o.layerMarked = true
@@ -385,7 +416,8 @@ func (s *relink) beginPass(i int) {
 
 // apply uses up the answer to a link's repeated pin.
 func (s *relink) apply(i int, news *pinAnswer) {
-	o, answer := &s.on[i], *news
+	o := &s.on[i]
+	answer := *news
 	*news = pinAnswer{}
 	if !o.linked() || o.token != answer.token {
 		return
@@ -419,7 +451,8 @@ func (s *relink) drop(i int) {
 		o.layerMarked = false
 	}
 	if !o.usable() {
-		if o.ref = false; !is("linkHoldsStay") {
+		o.ref = false
+		if !is("linkHoldsStay") {
 			o.unpin(o.held)
 		}
 	}

@@ -85,9 +85,16 @@ func prepareAgainNext(s prepareAgain, emit step[prepareAgain]) {
 func (s *prepareAgain) force(hollow bool) int {
 	i, disk := s.forces.take()
 	if i == 0 {
-		s.names, s.open, s.agreed, s.at, s.fresh, s.stalled = disk.names, disk.open, 0, toVoid, 0, false
+		s.names = disk.names
+		s.open = disk.open
+		s.agreed = 0
+		s.at = toVoid
+		s.fresh = 0
+		s.stalled = false
 	} else {
-		s.snapshot, s.prepare, s.hollow = disk.snapshot, disk.prepare, s.hollow || hollow
+		s.snapshot = disk.snapshot
+		s.prepare = disk.prepare
+		s.hollow = s.hollow || hollow
 	}
 	for k := range s.kept {
 		s.kept[k] = s.kept[k] && s.names[k] && s.snapshot == sealed && !s.hollow
@@ -98,16 +105,20 @@ func (s *prepareAgain) force(hollow bool) int {
 
 func (s *prepareAgain) userSteps(do taker) {
 	if !s.published && s.grants(1) {
-		s.published, s.snapshot, s.hollow = true, sealed, false
+		s.published = true
+		s.snapshot = sealed
+		s.hollow = false
 		do("publish", 1, false)
 	}
 	for i, set := range s.names {
 		if set {
-			s.names[i], s.kept[i] = false, false
+			s.names[i] = false
+			s.kept[i] = false
 			do("removeName", i, true)
 		} else if s.named() || s.open != 0 && s.agreed == s.open {
 			if !s.named() {
-				s.open, s.agreed = 0, 0
+				s.open = 0
+				s.agreed = 0
 			}
 			s.names[i], s.kept[i] = true, s.recovered()
 			do("setName", i, false)
@@ -119,13 +130,15 @@ func (s *prepareAgain) userSteps(do taker) {
 	}
 	for t := uint8(1); t <= s.issued; t++ {
 		if s.snapshot == sealed {
-			if s.prepare = max(s.prepare, t); t == s.open {
+			s.prepare = max(s.prepare, t)
+			if t == s.open {
 				s.agreed = t
 			}
 			do("stamp", int(t), false)
 		}
 		if !s.named() {
-			if s.cleared = max(s.cleared, t); s.open <= t {
+			s.cleared = max(s.cleared, t)
+			if s.open <= t {
 				s.open = 0
 			}
 			do("clear", int(t), true)
@@ -141,7 +154,8 @@ func (s *prepareAgain) passSteps(do taker) {
 	s.stepOfShard0()
 	do("passStep", 0, true)
 	s.stalled = s.stalled || s.at == toUnname && is("passesOverlap")
-	s.at, s.fresh = toVoid, 0
+	s.at = toVoid
+	s.fresh = 0
 	do("passAgain", 0, false)
 	if s.stalled {
 		s.stalled = false
@@ -151,7 +165,8 @@ func (s *prepareAgain) passSteps(do taker) {
 
 	s.begin(1)
 	if s.recovering[1] && s.hollow && s.snapshot == sealed {
-		if s.snapshot = deleted; !is("dropIsNoChange") {
+		s.snapshot = deleted
+		if !is("dropIsNoChange") {
 			s.change(1)
 		}
 	}
@@ -168,7 +183,8 @@ func (s *prepareAgain) stepOfShard0() {
 	switch s.at {
 	case toVoid:
 		s.begin(0)
-		if s.at = toScan; !is("ticketsStayOpen") {
+		s.at = toScan
+		if !is("ticketsStayOpen") {
 			s.open = 0
 		}
 	case toScan, toScanOn:
@@ -185,8 +201,10 @@ func (s *prepareAgain) stepOfShard0() {
 			s.at = toEnd
 		}
 	case toPrepare:
-		if s.at = toUnname; s.snapshot == sealed {
-			s.at, s.prepare = toEnd, max(s.prepare, s.fresh)
+		s.at = toUnname
+		if s.snapshot == sealed {
+			s.at = toEnd
+			s.prepare = max(s.prepare, s.fresh)
 		}
 		s.fresh = 0
 	case toUnname:

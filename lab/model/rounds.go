@@ -26,7 +26,10 @@ func plan[R any](shards ...uint8) (f forces[R]) {
 
 func (f *forces[R]) toCopy(k int) bool { return f[k].planned && !f[k].copied }
 
-func (f *forces[R]) copy(k int, rows R) { f[k].copied, f[k].disk = true, rows }
+func (f *forces[R]) copy(k int, rows R) {
+	f[k].copied = true
+	f[k].disk = rows
+}
 
 func (f *forces[R]) take() (shard int, disk R) {
 	next := f[0]
@@ -79,7 +82,8 @@ func (r *rounds) change(i int) {
 }
 
 func (r *rounds) forced(i int) {
-	r.recovering[i], r.lastForced = true, uint8(i)
+	r.recovering[i] = true
+	r.lastForced = uint8(i)
 	if r.heard[i] == passing {
 		r.heard[i] = unheard
 	}
@@ -113,7 +117,8 @@ func (r *rounds) sendFinishes() {
 func (r *rounds) finished(i int) bool {
 	sent := r.finish[i]
 	if sent {
-		r.finish[i], r.recovering[i] = false, false
+		r.finish[i] = false
+		r.recovering[i] = false
 	}
 	return sent
 }

@@ -75,7 +75,9 @@ func (m *mutant) set(word, rest string) bool {
 	switch word {
 	case "test":
 		words := strings.Fields(rest)
-		m.pkg, m.test, m.flags = words[0], words[1], words[2:]
+		m.pkg = words[0]
+		m.test = words[1]
+		m.flags = words[2:]
 	case "expect":
 		m.expect = rest
 	case "file":
@@ -123,7 +125,8 @@ func (m *mutant) apply(t *testing.T) map[string]string {
 // run builds the mutant's test with these files changed, and runs it. A test
 // that does not build, or does not end, has not caught anything.
 func (m *mutant) run(t *testing.T, changed map[string]string) (passed bool, output []byte) {
-	dir, replace := t.TempDir(), map[string]string{}
+	dir := t.TempDir()
+	replace := map[string]string{}
 	for file, text := range changed {
 		replace[file] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
 		write(t, replace[file], []byte(text))
@@ -185,7 +188,8 @@ func TestMutants(t *testing.T) {
 }
 
 func plantAll(t *testing.T, all []*mutant) {
-	failures, controlled := make([]string, len(all)), map[string]bool{}
+	failures := make([]string, len(all))
+	controlled := map[string]bool{}
 	t.Run("planted", func(t *testing.T) {
 		for i, m := range all {
 			t.Run(m.name, func(t *testing.T) {

@@ -89,7 +89,8 @@ func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _
 	for block = lowest; slices.Contains(b.blocks, block); block++ {
 	}
 	b.blocks = append(b.blocks, block)
-	if b.w.sleep(b.w.delay()); b.fails() {
+	b.w.sleep(b.w.delay())
+	if b.fails() {
 		return 0, errStore
 	}
 	return block, nil
@@ -132,7 +133,8 @@ func (b *bucket) Verify(_ context.Context, layers []schema.Layer) (verdicts cata
 
 func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
 	exists := b.has(id) && !b.denies(layerDenied)
-	if b.w.sleep(b.w.delay()); b.fails() {
+	b.w.sleep(b.w.delay())
+	if b.fails() {
 		return false, errStore
 	}
 	return exists, nil
@@ -158,7 +160,8 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 		if w.referee != nil {
 			w.referee.deleteSent(b.cluster, d.Layer())
 		}
-		if w.oracle.deleteSent(d.Layer()); w.historian != nil {
+		w.oracle.deleteSent(d.Layer())
+		if w.historian != nil {
 			w.historian.deleteSent(d.Layer())
 		}
 	}
@@ -213,17 +216,20 @@ func (b *bucket) List(_ context.Context, after ids.Layer, hashPrefix int) (liste
 		if o.ID.Shard != after.Shard || o.hashPrefix != hashPrefix {
 			return false
 		}
-		if more = len(listed) == limit; !more {
+		more = len(listed) == limit
+		if !more {
 			listed = append(listed, o.Listed)
 		}
 		return !more
 	})
 	if len(listed) > 0 && w.chance(w.faults.ShortListing) {
 		w.reach(listingCutShort)
-		listed, more = listed[:w.rand.IntN(len(listed))], false
+		listed = listed[:w.rand.IntN(len(listed))]
+		more = false
 	}
 	if w.rand.IntN(ids.HashPrefixes) == 0 {
-		if w.sleep(w.delay()); b.fails() {
+		w.sleep(w.delay())
+		if b.fails() {
 			return nil, false, errStore
 		}
 	}

@@ -156,10 +156,12 @@ func (w *world) pauseCollector(shard ids.Shard) clientCall {
 func (w *world) resumeCollector(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
 		b := &w.oracle.brakes[shard]
-		b.resuming, b.since = b.resuming+1, 0
+		b.resuming = b.resuming + 1
+		b.since = 0
 		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
 		if err == nil {
-			b.resuming, b.resumed = b.resuming-1, moment(w.step)
+			b.resuming = b.resuming - 1
+			b.resumed = moment(w.step)
 		}
 		return err
 	}}

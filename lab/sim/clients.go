@@ -145,7 +145,8 @@ func (w *world) client(after time.Duration, run func()) {
 
 // join adds a shard, often in a race with a fence.
 func (w *world) join() {
-	if w.addShard(); w.chance(0.7) {
+	w.addShard()
+	if w.chance(0.7) {
 		// It joins once it has written its record.
 		newest := w.shards[len(w.shards)-1].id
 		for end := w.now + maxSlow; w.bucket.records[newest][0] == "" && w.now < end; {

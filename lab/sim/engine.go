@@ -51,7 +51,8 @@ func (l *ledger) apply(guard engine.Guard, batch *engine.Batch) error {
 	l.guard.Seq++
 	var keys []string
 	err := batch.Each(func(op engine.Op, key, value []byte) error {
-		switch keys = append(keys, string(key)); op {
+		keys = append(keys, string(key))
+		switch op {
 		case engine.Put:
 			l.rows.Set(string(key), value)
 		case engine.Delete:
@@ -109,7 +110,8 @@ func (r *replica) readFails() bool {
 }
 
 func (r *replica) Get(key []byte) ([]byte, bool, error) {
-	if r.read(); r.readFails() {
+	r.read()
+	if r.readFails() {
 		return nil, false, errRead
 	}
 	return r.seen.Get(key)
@@ -120,7 +122,8 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 	r.read()
 	left := -1
 	if r.readFails() {
-		left, err = r.w.rand.IntN(3), errRead
+		left = r.w.rand.IntN(3)
+		err = errRead
 	}
 	var row []byte
 	r.seen.rows.Ascend(string(from), func(key string, value []byte) bool {
@@ -140,7 +143,8 @@ func (r *replica) Era() uint64 { return r.seen.era }
 func (r *replica) ColdStart() uint64 { return r.coldStart }
 
 func (r *replica) Begin(context.Context) (uint64, error) {
-	if r.w.sleep(r.w.hop()); r.w.chance(r.w.faults.CommitFails) {
+	r.w.sleep(r.w.hop())
+	if r.w.chance(r.w.faults.CommitFails) {
 		r.w.after(r.w.late(), func() { r.ledger.begin() })
 		return 0, errTimeout
 	} else if r.off {
@@ -157,25 +161,29 @@ func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	var err error
 	var made version
 	land := func() {
-		if err = r.ledger.apply(guard, batch); err != nil {
+		err = r.ledger.apply(guard, batch)
+		if err != nil {
 			w.reach(commitStale)
 		}
 		made = r.ledger.version
 	}
 	r.landed = max(r.landed, w.now+w.stall())
-	replied, timesOut := r.landed+w.hop(), w.chance(w.faults.CommitFails)
+	replied := r.landed + w.hop()
+	timesOut := w.chance(w.faults.CommitFails)
 	switch {
 	case !timesOut || w.chance(0.3):
 		w.after(r.landed-w.now, land)
 	case w.chance(0.7):
 		w.after(replied-w.now+oneOf(w, w.hop, w.late)(), func() {
-			if land(); err == nil {
+			land()
+			if err == nil {
 				w.reach(commitLandedLate)
 			}
 		})
 	}
 	return func() error {
-		if w.sleep(replied - w.now); timesOut {
+		w.sleep(replied - w.now)
+		if timesOut {
 			return errTimeout
 		}
 		if err == nil {

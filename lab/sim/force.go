@@ -26,7 +26,8 @@ func (w *world) forced() {
 		w.client(w.upTo(w.mix.Span/4), func() { lure(w) })
 	}
 	w.spell(w.trap.left == 0 || w.chance(0.3))
-	if w.mix.Joins = false; w.chance(0.7) {
+	w.mix.Joins = false
+	if w.chance(0.7) {
 		w.lull()
 	}
 	w.spell(w.chance(0.4))
@@ -52,7 +53,8 @@ func (w *world) lull() {
 	w.logf("the faults pause")
 	w.faults = faults{}
 	w.setClocks()
-	if w.awaitRecovery(); w.chance(0.7) {
+	w.awaitRecovery()
+	if w.chance(0.7) {
 		w.acceptAll()
 		w.awaitRecovery()
 		w.resumeAll()
@@ -81,7 +83,8 @@ func (w *world) disaster() {
 		if w.chance(0.2) {
 			c = w.shards[w.template.id.Shard]
 		}
-		if w.force(c, anyTable(w)); w.chance(0.6) {
+		w.force(c, anyTable(w))
+		if w.chance(0.6) {
 			w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
 		}
 	}
@@ -97,7 +100,8 @@ func (w *world) earlierLog(logs []log, table byte) version {
 	skip := w.rand.IntN(oneOf(w, 1, 1, 3, 10))
 	for i, l := range slices.Backward(logs) {
 		if slices.ContainsFunc(l.keys, func(k string) bool { return k[0] == table }) {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				return logs[max(i-1-w.rand.IntN(oneOf(w, 1, 1, 10)), 0)].version
 			}
 		}
@@ -107,7 +111,8 @@ func (w *world) earlierLog(logs []log, table byte) version {
 
 // force turns a shard's nodes off, and starts it from an earlier log.
 func (w *world) force(c *cluster, table byte) {
-	logs, lost := w.historian.logs[c.id], c.ledger.version
+	logs := w.historian.logs[c.id]
+	lost := c.ledger.version
 	if len(logs) == 0 {
 		return // it has never been ready
 	}
@@ -128,7 +133,8 @@ func (w *world) force(c *cluster, table byte) {
 	c.barred = w.referee.lacksRecord(c) && !w.operator.hasTakenOver(c)
 	c.ledger.begin()
 	for _, n := range c.nodes {
-		n.replica.off, n.replica.cutOff = true, true
+		n.replica.off = true
+		n.replica.cutOff = true
 		n.stop(errors.New("turned off"))
 	}
 	w.misled = true
@@ -232,7 +238,8 @@ func (w *world) dropAll() {
 		w.insist(clientCalls...)
 		w.eventually(h.garbage)
 	}
-	w.oracle, w.misled = newOracle(w), false // it can be believed again, now that it knows of nothing
+	w.oracle = newOracle(w) // it can be believed again, now that it knows of nothing
+	w.misled = false
 	w.eventually(w.leftovers)
 	w.onEachShard(w.check)
 	w.onEachShard(w.countsAreZero)

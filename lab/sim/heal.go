@@ -52,14 +52,16 @@ func (w *world) insist(clientCalls ...clientCall) {
 						if w.once(e).Retryable() {
 							left = append(left, e)
 						}
-						if waiting--; waiting == 0 {
+						waiting--
+						if waiting == 0 {
 							done(true)
 						}
 					})
 				}
 			})
 		}
-		if clientCalls = left; len(left) > 0 {
+		clientCalls = left
+		if len(left) > 0 {
 			return "no progress: " + left[0].what() + " gets no answer"
 		}
 		return ""
@@ -77,7 +79,8 @@ func (w *world) onEachShard(f func(ids.Shard) clientCall) {
 // calm ends the faults, and waits for all that they have delayed.
 func (w *world) calm() {
 	w.logf("the faults end")
-	w.faults, w.pace = faults{}, max(w.pace, maxSlow)
+	w.faults = faults{}
+	w.pace = max(w.pace, maxSlow)
 	w.eventually(func() string {
 		if w.busy > 0 || w.now < w.lastDue {
 			return "no progress: a call has not returned"
@@ -172,7 +175,8 @@ func (w *world) listSnapshots(shard ids.Shard) clientCall {
 				want = append(want, r.name)
 			}
 		}
-		if slices.Sort(want); err == nil && !slices.Equal(got, want) {
+		slices.Sort(want)
+		if err == nil && !slices.Equal(got, want) {
 			w.failf("wrong listing: shard %d has the snapshots %v, and should have %v", shard, got, want)
 		}
 		return err

@@ -116,9 +116,12 @@ func (h *holder) number() uint32 {
 
 // committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
 func (h *historian) committed(c *cluster, keys []string) {
-	v, before := h.view(c.id), h.states[c.id]
+	v := h.view(c.id)
+	before := h.states[c.id]
 	previous := h.previous[c.id]
-	h.states[c.id], h.previous[c.id], h.restarts[c.id] = v.State(), c.ledger.version, false
+	h.states[c.id] = v.State()
+	h.previous[c.id] = c.ledger.version
+	h.restarts[c.id] = false
 	if h.states[c.id].Ready && len(keys) > 0 {
 		h.logs[c.id] = append(h.logs[c.id], log{c.ledger.version, keys})
 	}
@@ -156,7 +159,8 @@ func (h *historian) committed(c *cluster, keys []string) {
 			h.mustBeFree(id, "it is condemned or dropped")
 		}
 	})
-	if h.noteRecovery(); h.recovered && len(keys) > 0 {
+	h.noteRecovery()
+	if h.recovered && len(keys) > 0 {
 		h.checkNames()
 		h.checkFences()
 		h.checkLinks()
@@ -166,13 +170,15 @@ func (h *historian) committed(c *cluster, keys []string) {
 
 // written takes the row of a snapshot or hold, or its removal.
 func (h *historian) written(row *claim, head ids.Layer) {
-	w, c := h.w, h.claimsByName[row.name]
+	w := h.w
+	c := h.claimsByName[row.name]
 	switch {
 	case c == nil && row.stands:
 		for id := head; id.Serial != 0; id = h.parents[id] {
 			row.chain = append(row.chain, id)
 		}
-		h.claims, h.claimsByName[row.name] = append(h.claims, row), row
+		h.claims = append(h.claims, row)
+		h.claimsByName[row.name] = row
 		h.granted(row)
 	case c == nil || row.stands || !c.stands:
 	case c.promised && !h.givenUp(c):
@@ -181,7 +187,8 @@ func (h *historian) written(row *claim, head ids.Layer) {
 		w.breach("dangling name: %s is deleted, and has a name", c.name) // only one that shard 0 has got back could excuse that
 	default:
 		w.logf("%s ends", c.name)
-		c.stands, c.promised = false, false
+		c.stands = false
+		c.promised = false
 	}
 }
 
@@ -197,7 +204,8 @@ func (h *historian) granted(c *claim) {
 		w.reach(grantedOnLoss)
 		return
 	}
-	if c.promised = true; flaw != "" {
+	c.promised = true
+	if flaw != "" {
 		w.breach("granted broken: %s is granted, but %s", c.name, flaw)
 	}
 	w.reachIf(h.forcedAt[shard] != 0 && c.chain[len(c.chain)-1].Shard != shard, grantedAfterRecovery)

@@ -38,7 +38,8 @@ func (o *oracle) deciding(n *node) {
 // must then get back to about one window behind.
 func (w *world) catchUp() {
 	const windows, callsPerWindow = 4, 8
-	h, window := w.anyHolder(), w.mix.Window
+	h := w.anyHolder()
+	window := w.mix.Window
 	c := w.shards[shardOf(h.name)]
 	w.logf("shard %d goes down for %v", c.id, windows*window)
 	old := c.leader()

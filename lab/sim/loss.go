@@ -15,8 +15,12 @@ import (
 func (h *historian) forced(c *cluster, lost version) {
 	w, was, is := h.w, lost.view(c.id), h.view(c.id)
 	w.reachIf(!h.recovered, forcedWhileRecovering)
-	h.states[c.id], h.forcedAt[c.id], h.restarts[c.id], h.recovered = is.State(), moment(w.step), true, false
-	h.previous[c.id], h.unresumed[c.id] = c.ledger.version, true
+	h.states[c.id] = is.State()
+	h.forcedAt[c.id] = moment(w.step)
+	h.restarts[c.id] = true
+	h.recovered = false
+	h.previous[c.id] = c.ledger.version
+	h.unresumed[c.id] = true
 	for id := range h.parents {
 		if id.Shard == c.id && stateIn(was, id) != stateIn(is, id) {
 			h.shaken[id] = true
@@ -27,7 +31,8 @@ func (h *historian) forced(c *cluster, lost version) {
 		r.stands = h.hasRow(r)
 		if r.promised && (!r.stands || h.flaw(r) != "") {
 			w.logf("%s is lost", r.name)
-			r.promised, r.shielded = false, r.chain
+			r.promised = false
+			r.shielded = r.chain
 		}
 		if r.stands && !stood {
 			w.logf("%s returns", r.name)
@@ -52,7 +57,9 @@ func (h *historian) forced(c *cluster, lost version) {
 }
 
 func (h *historian) countLosses(shard ids.Shard, was, is *schema.View) {
-	w, before, after := h.w, was.State(), is.State()
+	w := h.w
+	before := was.State()
+	after := is.State()
 	w.reachIf(len(is.Holds(0, 0, maxSteps)) < len(was.Holds(0, 0, maxSteps)), linkHoldLost)
 	w.reachIf(after.Counts.Links != before.Counts.Links, linkForgotten)
 	w.reachIf(shard == 0 && after.Shards < before.Shards, listingLost)
@@ -74,7 +81,8 @@ func recovering(s schema.State) bool { return s.Recovery.Recovering() }
 
 // stateChanged notes a resume, and objects to an alarm on a recovered shard.
 func (h *historian) stateChanged(shard ids.Shard, before schema.State) {
-	w, now := h.w, h.states[shard]
+	w := h.w
+	now := h.states[shard]
 	if recovering(now) != recovering(before) {
 		w.logf("shard %d is unsettled: %v", shard, recovering(now))
 		w.reachIf(h.forcedAt[shard] == 0, recoveringByOther)

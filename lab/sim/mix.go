@@ -92,9 +92,14 @@ func (m *mix) favourLinks(w *world) {
 // favourClocks tempts the horizon: the node and some clients are ahead, while
 // enough right tokens get through to contradict them.
 func (m *mix) favourClocks(w *world) {
-	m.Shards, m.Joins, m.Template, m.Actions = 1, false, false, 60
+	m.Shards = 1
+	m.Joins = false
+	m.Template = false
+	m.Actions = 60
 	m.Span, m.Pace, m.Window = 30*time.Second, time.Second, oneOf[time.Duration](w, 10, 3600)*time.Second
-	m.NodesAhead, m.ClientsAhead, m.Faults = true, true, faults{WildToken: 0.3}
+	m.NodesAhead = true
+	m.ClientsAhead = true
+	m.Faults = faults{WildToken: 0.3}
 	m.Weights["checkpoint"], m.Weights["clock"] = 50, 15
 }
 

@@ -54,7 +54,8 @@ func (w *world) newNaming(name string, to *ref) *naming {
 	token := ids.TokenAt(dawn.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
 	s := &naming{req: &api.SetNameRequest{Token: token.String(), Name: name}}
 	if to != nil {
-		s.req.Snapshot, to.nameAsked = to.name, true
+		s.req.Snapshot = to.name
+		to.nameAsked = true
 		if old := w.oracle.lastNamed[name]; old != nil && w.chance(0.3) {
 			s.req.Expected = &old.name
 		}
@@ -84,7 +85,8 @@ func (w *world) setName(s *naming) clientCall {
 		if s.outcome != "" && s.outcome != outcome {
 			w.failf("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
 		}
-		if s.outcome, s.refused = outcome, err != nil; err == nil && s.done == 0 {
+		s.outcome, s.refused = outcome, err != nil
+		if err == nil && s.done == 0 {
 			w.oracle.named(s.req.Name, reply.Previous, s.arrived, s)
 			w.note(&s.done)
 		}

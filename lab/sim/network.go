@@ -61,7 +61,8 @@ func (m message[R]) deliver(w *world, late bool, done func(reply[R])) {
 		if n := w.route(m.site, m.to); n != nil {
 			w.current.name = n.name
 			m.log(w, "gets", nil)
-			if r.value, r.err = m.serve(n); r.err != nil {
+			r.value, r.err = m.serve(n)
+			if r.err != nil {
 				r = reply[R]{err: shard.Explain(r.err)}
 			}
 			m.log(w, "answers", r.err)

@@ -115,10 +115,13 @@ func (w *world) elect(c *cluster, after time.Duration) {
 }
 
 func (n *node) start() (err error) {
-	w, id, ctx := n.w, n.cluster.id, context.Background()
+	w := n.w
+	id := n.cluster.id
+	ctx := context.Background()
 	n.witnessed = w.now
 	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
-	if n.order, err = arbiter.Begin(ctx, &n.replica, settings); err != nil {
+	n.order, err = arbiter.Begin(ctx, &n.replica, settings)
+	if err != nil {
 		return err
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
@@ -178,7 +181,8 @@ func (n *node) stop(why error) {
 		return
 	}
 	n.w.logf("%s stops: %v", n.name, why)
-	if n.stopped = true; n.order != nil {
+	n.stopped = true
+	if n.order != nil {
 		n.order.Abandon(arbiter.ErrEnded)
 	}
 	if n == n.cluster.leader() && !n.cluster.off {
@@ -264,7 +268,8 @@ func (n *node) cut() {
 	if decisions, _ := n.order.Open(); decisions == 0 || len(n.flying) == n.w.mix.InFlight {
 		return
 	}
-	if n.flying = append(n.flying, n.order.Cut()); len(n.flying) > 1 {
+	n.flying = append(n.flying, n.order.Cut())
+	if len(n.flying) > 1 {
 		n.w.reach(groupsInFlight)
 		return
 	}

@@ -94,7 +94,8 @@ func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *laye
 	if parent != nil {
 		l.depth, parent.children = parent.depth+1, append(parent.children, l)
 	}
-	o.layers, o.byID[id] = append(o.layers, l), l
+	o.layers = append(o.layers, l)
+	o.byID[id] = l
 	return l
 }
 
@@ -103,9 +104,11 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 		o.w.failf("reused ID: %s was granted to two tokens", name)
 	}
 	r := &ref{name: name, layer: head, holder: h, endAsked: h != nil && h.fenceAsked}
-	o.refs, o.refNames[name] = append(o.refs, r), r
+	o.refs = append(o.refs, r)
+	o.refNames[name] = r
 	for l := head; l != nil && !r.endAsked; l = l.parent {
-		if l.guards++; l.doomed != 0 {
+		l.guards++
+		if l.doomed != 0 {
 			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.doom)
 		}
 	}
@@ -114,7 +117,8 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 
 func (o *oracle) endAsked(r *ref) {
 	for l := r.layer; l != nil && !r.endAsked; l = l.parent {
-		l.guards, l.dropped = l.guards-1, moment(o.w.step)
+		l.guards = l.guards - 1
+		l.dropped = moment(o.w.step)
 	}
 	r.endAsked = true
 }
@@ -147,7 +151,8 @@ func (o *oracle) condemned(l *layer, how string) {
 // and only a DELETE can remove them.
 func (o *oracle) sealed(head *layer) {
 	for l := head; l != nil && l.sealed == 0; l = l.parent {
-		if o.w.note(&l.sealed); l.doomed == 0 && !o.w.bucket.intact(l.id) {
+		o.w.note(&l.sealed)
+		if l.doomed == 0 && !o.w.bucket.intact(l.id) {
 			o.w.failf("protected bytes missing: %s is sealed, and its object is missing or wrong", l.name)
 		}
 	}

@@ -23,7 +23,8 @@ func (b *bucket) Generation() int { return 0 }
 
 func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
 	founded := b.records[shard][0] != ""
-	if b.w.sleep(b.w.stall()); b.fails() {
+	b.w.sleep(b.w.stall())
+	if b.fails() {
 		return false, errStore
 	}
 	return founded, nil

@@ -216,7 +216,8 @@ func (n nicknames) shorten(line string) string {
 	return longName.ReplaceAllStringFunc(line, func(id string) string {
 		if n[id] == "" {
 			kind, found := map[byte]string{'l': "layer", 's': "snapshot", 'p': "hold", 'h': "holder"}[id[0]]
-			if n[id] = fmt.Sprint("token", len(n)); found {
+			n[id] = fmt.Sprint("token", len(n))
+			if found {
 				n[id] = fmt.Sprint(kind, len(n)-1, "@", shardOf(id))
 			}
 		}

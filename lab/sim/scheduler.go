@@ -83,7 +83,10 @@ func (s *scheduler) spawn(name string, d time.Duration, work func()) {
 			s.idle = append(s.idle, s.newTask())
 		}
 		t := s.idle[len(s.idle)-1]
-		s.idle, t.name, t.work, t.turn = s.idle[:len(s.idle)-1], name, work, nil
+		s.idle = s.idle[:len(s.idle)-1]
+		t.name = name
+		t.work = work
+		t.turn = nil
 		t.site = nil
 		t.resume()
 	})
@@ -95,7 +98,8 @@ func (s *scheduler) newTask() *coroutine {
 		defer s.catch()
 		for t.yield = yield; ; s.park() {
 			t.work()
-			s.idle, t.turn = append(s.idle, t), nil
+			s.idle = append(s.idle, t)
+			t.turn = nil
 		}
 	})
 	t.stop, t.resume = stop, func() {
@@ -143,10 +147,12 @@ func (s *scheduler) sleepLocked(d time.Duration) {
 // await calls start, and waits for the first call of done. It ignores the rest.
 func await[T any](s *scheduler, start func(done func(T))) T {
 	var result T
-	t, waiting := s.current, true
+	t := s.current
+	waiting := true
 	start(func(value T) {
 		if waiting {
-			result, waiting = value, false
+			result = value
+			waiting = false
 			s.after(0, t.resume)
 		}
 	})
@@ -175,7 +181,8 @@ func (s *scheduler) runUntilEndOf(name string, script func()) {
 		ended = true
 	})
 	for !ended && s.violation == "" {
-		if s.step++; s.step > maxSteps || len(s.events) == 0 {
+		s.step++
+		if s.step > maxSteps || len(s.events) == 0 {
 			s.breach("no progress: the schedule has not ended after %d steps", s.step)
 			return
 		}

@@ -121,7 +121,9 @@ func (w *world) ordinary() {
 
 func (w *world) linked() {
 	w.mix.favourLinks(w)
-	w.mix.Weights["restore"], w.mix.Actions, w.freshLoads = 30, w.mix.Actions*3/2, true
+	w.mix.Weights["restore"] = 30
+	w.mix.Actions = w.mix.Actions * 3 / 2
+	w.freshLoads = true
 	w.ordinary()
 }
 

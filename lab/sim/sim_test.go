@@ -78,7 +78,8 @@ func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 				r := f.Run(seed)
 				mu.Lock()
 				total.Steps += r.Steps
-				if total.Reached.Add(r.Reached); r.Violation != "" {
+				total.Reached.Add(r.Reached)
+				if r.Violation != "" {
 					failed = append(failed, seed)
 				}
 			}
@@ -91,7 +92,9 @@ func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 func TestASeedReplays(t *testing.T) {
 	for seed := range uint64(40) {
 		f := []Family{Ordinary, Forced, Restarts, Copies}[seed/10]
-		plain, first, second := f.Run(seed), f.Trace(seed), f.Trace(seed)
+		plain := f.Run(seed)
+		first := f.Trace(seed)
+		second := f.Trace(seed)
 		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
 			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
 		}

@@ -87,7 +87,10 @@ func reasonOf(err error) api.Reason { return api.ReasonOf(shard.Explain(err)) }
 
 // serve makes the call, and shows the oracle a grant.
 func (r *request) serve(n *node, asked moment) error {
-	o, ctx, token, target := n.w.oracle, context.Background(), r.token.String(), ""
+	o := n.w.oracle
+	ctx := context.Background()
+	token := r.token.String()
+	target := ""
 	if r.layer != nil {
 		target = r.layer.name
 	}
@@ -171,7 +174,8 @@ func (o *oracle) made(r *request, head *layer, h *holder, stands bool, asked mom
 
 func (o *oracle) pinned(r *request, reply *api.PinResponse, asked moment) {
 	o.made(r, r.layer, r.holder, !reply.Hold.Released, asked)
-	if o.sealed(r.layer); !reply.Hold.Released {
+	o.sealed(r.layer)
+	if !reply.Hold.Released {
 		o.chain(r.layer, reply.Chain, asked)
 	}
 }
@@ -195,7 +199,8 @@ func (o *oracle) added(r *request, reply *api.AddLayersResponse, asked moment) {
 
 // refused requires a cause for each refusal.
 func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
-	w, rightly := o.w, false
+	w := o.w
+	rightly := false
 	switch gone := reason == api.NotFound; {
 	case reason == api.TokenExpired:
 		o.tokenExpired(r)

@@ -41,8 +41,10 @@ type trap struct {
 
 // baitTrap sets a trap, and often keeps other trouble out of its way.
 func (w *world) baitTrap() {
-	w.trap, w.mix.Pace = trap{oneOf(w, baits...), 1 + w.rand.IntN(2)}, w.mix.Span/16
-	w.mix.Shards, w.mix.Joins = max(w.mix.Shards, 2), w.mix.Joins || w.trap.call == "JoinShard"
+	w.trap = trap{oneOf(w, baits...), 1 + w.rand.IntN(2)}
+	w.mix.Pace = w.mix.Span / 16
+	w.mix.Shards = max(w.mix.Shards, 2)
+	w.mix.Joins = w.mix.Joins || w.trap.call == "JoinShard"
 	if w.chance(0.7) {
 		w.mix.Faults, w.mix.Actions = faults{Impatient: w.mix.Faults.Impatient}, 1+w.rand.IntN(8)
 	}
@@ -93,18 +95,21 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 		return serve
 	}
 	w.trap.left--
-	sprung, holdsAnswer := false, w.chance(w.trap.answer)
+	sprung := false
+	holdsAnswer := w.chance(w.trap.answer)
 	return func(n *node) (none R, _ error) {
 		if sprung {
 			return serve(n)
 		}
-		if sprung = true; holdsAnswer {
+		sprung = true
+		if holdsAnswer {
 			answer, err := serve(n)
 			w.spring(n.cluster, from.cluster)
 			return answer, err
 		}
 		w.spring(from.cluster, n.cluster)
-		if n = w.route(nil, to); n == nil {
+		n = w.route(nil, to)
+		if n == nil {
 			return none, errNoReply
 		}
 		return serve(n)

@@ -74,7 +74,8 @@ A rate that was not held is only a result.`,
 }
 
 func (f *benchFlags) declare(cmd *cobra.Command) {
-	flags, w := cmd.PersistentFlags(), &f.Workload
+	flags := cmd.PersistentFlags()
+	w := &f.Workload
 	flags.Float64Var(&f.Rate, "rate", 1000, "new references a second, from all parts together; where a search begins")
 	flags.DurationVar(&f.Duration, "duration", 0, "how long to measure (default 2m; a search 3m30s; a scenario at least 10s)")
 	flags.DurationVar(&f.Warmup, "warmup", 0, "load that is not measured, before a fixed rate (default half the duration, from 10s to 1m)")
@@ -145,7 +146,8 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 		return fmt.Errorf("%w: part: %q is not like 2/8", cli.ErrUsage, f.part)
 	}
 	if f.startAt != "" {
-		if f.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
+		f.StartAt, err = time.Parse(time.RFC3339, f.startAt)
+		if err != nil {
 			return fmt.Errorf("%w: start-at: %q is not like 2027-01-04T12:00:00Z", cli.ErrUsage, f.startAt)
 		}
 	}

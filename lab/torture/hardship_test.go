@@ -139,7 +139,8 @@ func TestOverload(t *testing.T) {
 		}
 		return nil
 	})
-	if t.Log(v.Results[history.Pin]); v.Results[history.Pin][history.Overloaded] == 0 {
+	t.Log(v.Results[history.Pin])
+	if v.Results[history.Pin][history.Overloaded] == 0 {
 		t.Error("no call was refused as overloaded")
 	}
 }

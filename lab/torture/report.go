@@ -80,7 +80,8 @@ func writeViolations(text *bytes.Buffer, record string, violations []checker.Vio
 	counts := map[checker.Rule]int{}
 	var told []checker.Violation
 	for _, v := range violations {
-		if counts[v.Rule]++; counts[v.Rule] <= storiesPerRule {
+		counts[v.Rule]++
+		if counts[v.Rule] <= storiesPerRule {
 			told = append(told, v)
 		}
 	}
@@ -88,7 +89,8 @@ func writeViolations(text *bytes.Buffer, record string, violations []checker.Vio
 	err := history.Scan(record, func(line []byte) error {
 		for i, v := range told {
 			if slices.ContainsFunc(v.About, func(id string) bool { return bytes.Contains(line, []byte(id)) }) {
-				if stories[i] = append(stories[i], fmt.Sprintf("%.700s", bytes.TrimSpace(line))); len(stories[i]) > linesPerStory {
+				stories[i] = append(stories[i], fmt.Sprintf("%.700s", bytes.TrimSpace(line)))
+				if len(stories[i]) > linesPerStory {
 					stories[i] = slices.Delete(stories[i], linesPerStory/2, linesPerStory/2+1)
 				}
 			}

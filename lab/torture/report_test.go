@@ -14,7 +14,8 @@ import (
 
 func TestTheReportsCommandRepeatsTheRun(t *testing.T) {
 	o := Defaults()
-	o.RebuildKiB, o.Timeout = 64, 5*time.Minute
+	o.RebuildKiB = 64
+	o.Timeout = 5 * time.Minute
 	for _, flag := range []string{"--rebuild-kib 64", "--patience 5m"} {
 		if !strings.Contains(o.command(), flag) {
 			t.Errorf("%s is missing from %q", flag, o.command())
@@ -48,7 +49,8 @@ func TestARecordWithoutAnEndOrAnAuditDoesNotPass(t *testing.T) {
 }
 
 func TestJudgingAgainRemembersWhatEndedARun(t *testing.T) {
-	o, broken := small(t), errors.New("the script broke")
+	o := small(t)
+	broken := errors.New("the script broke")
 	if _, err := play(t.Context(), o, func(context.Context, *run) (bool, error) { return false, broken }); !errors.Is(err, broken) {
 		t.Errorf("got %v", err)
 	}
@@ -57,7 +59,8 @@ func TestJudgingAgainRemembersWhatEndedARun(t *testing.T) {
 
 func TestARunThatMakesNoFaultsFails(t *testing.T) {
 	o := small(t)
-	o.Duration, o.Kinds = time.Second, []string{"join"} // and there is no spare node
+	o.Duration = time.Second // and there is no spare node
+	o.Kinds = []string{"join"}
 	if v, err := Run(t.Context(), o); err == nil {
 		t.Errorf("it passed with %s", Summary(v))
 	}

@@ -150,14 +150,17 @@ func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err erro
 		return checker.Verdict{}, err
 	}
 	r := &run{Options: o}
-	if r.record, err = history.Create(filepath.Join(o.Dir, historyName)); err != nil {
+	r.record, err = history.Create(filepath.Join(o.Dir, historyName))
+	if err != nil {
 		return checker.Verdict{}, err
 	}
-	if err = r.start(ctx); err == nil {
+	err = r.start(ctx)
+	if err == nil {
 		err = r.torment(ctx, s)
 	}
 	end := history.Event{Op: history.End, Result: history.OK}
-	if err = errors.Join(err, r.stop(), ctx.Err()); err != nil {
+	err = errors.Join(err, r.stop(), ctx.Err())
+	if err != nil {
 		end.Result, end.Detail = history.Failed, err.Error()
 	}
 	end.Start = r.record.Now()
@@ -191,7 +194,8 @@ func (r *run) start(ctx context.Context) (err error) {
 	for _, s := range file.Stores() {
 		users.Stores = append(users.Stores, s.Store)
 	}
-	if r.users, err = workload.New(ctx, r.record, users); err != nil || r.Given != nil {
+	r.users, err = workload.New(ctx, r.record, users)
+	if err != nil || r.Given != nil {
 		return err
 	}
 	r.injector, err = faults.New(r.Options.Options, r.cluster, r.network, r.users, r.record)
@@ -201,8 +205,12 @@ func (r *run) start(ctx context.Context) (err error) {
 // configure shortens every period, so that a run of minutes sees replicas
 // replaced, tokens expire, full marks and orphans.
 func (r *run) configure(_ int, c *config.Node) {
-	c.Replicas, c.ReplaceAfter, c.CacheMiB = r.Replicas, 10*time.Second, 64
-	c.Collector.TokenWindow, c.Collector.MarkRest, c.Collector.ReconcileRest = r.TokenWindow, 2*time.Second, 5*time.Second
+	c.Replicas = r.Replicas
+	c.ReplaceAfter = 10 * time.Second
+	c.CacheMiB = 64
+	c.Collector.TokenWindow = r.TokenWindow
+	c.Collector.MarkRest = 2 * time.Second
+	c.Collector.ReconcileRest = 5 * time.Second
 	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly, RebuildKiB: r.RebuildKiB}
 	c.Testing.RecordEvery = faults.RecordEvery
 }
@@ -271,7 +279,8 @@ func (r *run) within(limit time.Duration, cancel func(), what string, do func())
 	timer := time.AfterFunc(limit, cancel)
 	do()
 	if !timer.Stop() {
-		e.Result, e.Detail = history.Failed, fmt.Sprintf("the healed cluster did not %s within %v", what, limit)
+		e.Result = history.Failed
+		e.Detail = fmt.Sprintf("the healed cluster did not %s within %v", what, limit)
 	}
 	r.record.Add(e)
 	return e.Result == history.OK

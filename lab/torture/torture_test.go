@@ -38,8 +38,12 @@ func small(t *testing.T) Options {
 		}
 	})
 	o := Defaults()
-	o.Seed, o.Rate, o.Shards, o.TokenWindow = 1, 4, 2, 20*time.Second
-	o.Binary, o.Dir = localtest.LabBinary(t), filepath.Join(parent, "run")
+	o.Seed = 1
+	o.Rate = 4
+	o.Shards = 2
+	o.TokenWindow = 20 * time.Second
+	o.Binary = localtest.LabBinary(t)
+	o.Dir = filepath.Join(parent, "run")
 	return o
 }
 
@@ -91,7 +95,10 @@ func isDeleted(s *workload.Session, layer string) bool {
 
 func TestShortTorture(t *testing.T) {
 	o := small(t)
-	o.Duration, o.Gap, o.Spares, o.Rate = 40*time.Second, 1500*time.Millisecond, 1, 10
+	o.Duration = 40 * time.Second
+	o.Gap = 1500 * time.Millisecond
+	o.Spares = 1
+	o.Rate = 10
 	v, err := Run(t.Context(), o)
 	requireClean(t, o, v, err)
 	if len(v.Faults) < 10 {
@@ -101,7 +108,11 @@ func TestShortTorture(t *testing.T) {
 
 func TestShortTortureOnPostgres(t *testing.T) {
 	o := small(t)
-	o.Engine, o.Duration, o.Gap, o.Spares, o.Rate = config.EnginePostgres, 40*time.Second, 1500*time.Millisecond, 1, 10
+	o.Engine = config.EnginePostgres
+	o.Duration = 40 * time.Second
+	o.Gap = 1500 * time.Millisecond
+	o.Spares = 1
+	o.Rate = 10
 	v, err := Run(t.Context(), o)
 	requireClean(t, o, v, err)
 	if !slices.ContainsFunc(v.Faults, func(f history.Event) bool { return strings.HasPrefix(f.Name, "postgres-") }) {
@@ -146,7 +157,8 @@ func TestGivenCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	o.Given, o.Duration = new(cluster.File()), 5*time.Second
+	o.Given = new(cluster.File())
+	o.Duration = 5 * time.Second
 	v, err := Run(t.Context(), o)
 	requireClean(t, o, v, err)
 }
@@ -166,7 +178,8 @@ func TestRetry90SecondsLate(t *testing.T) {
 		for _, op := range []history.Op{history.Pin, history.Publish} {
 			kept, _ := s.Build(nil, 2)
 			doomed, _ := s.Build(nil, 2)
-			standing, undone := s.Request(op, kept.Head), s.Request(op, doomed.Head)
+			standing := s.Request(op, kept.Head)
+			undone := s.Request(op, doomed.Head)
 			s.Call(standing)
 			if id := s.Call(undone).Live(); op == history.Pin {
 				s.Call(history.Event{Op: history.Release, Hold: id})

@@ -55,7 +55,8 @@ func newDeep(t testing.TB, nodes int, size int64, before func(*http.Request)) *d
 	d.host, err = sdk.Register(t.Context(), "host", "boot")
 	must(t, err)
 
-	source, data := rand.NewChaCha8([32]byte{}), make([]byte, size)
+	source := rand.NewChaCha8([32]byte{})
+	data := make([]byte, size)
 	_, _ = source.Read(data)
 	d.first = bytes.Clone(data[:layer.BlockSize])
 	o := files.PushOptions{Files: []files.File{{Name: "disk", Path: filepath.Join(t.TempDir(), "disk")}}}
@@ -63,7 +64,9 @@ func newDeep(t testing.TB, nodes int, size int64, before func(*http.Request)) *d
 	for blocks := size / layer.BlockSize; len(d.snapshots) < 60; {
 		snapshot, err := files.Push(t.Context(), d.host, o)
 		must(t, err)
-		d.snapshots, o.Parent, o.Files[0].Diff = append(d.snapshots, snapshot.Id), snapshot.Id, true
+		d.snapshots = append(d.snapshots, snapshot.Id)
+		o.Parent = snapshot.Id
+		o.Files[0].Diff = true
 		diff, err := os.Create(o.Files[0].Path)
 		must(t, err, diff.Truncate(size))
 		for range blocks / 256 {
@@ -90,7 +93,8 @@ func (d *deep) firstBlock(ctx context.Context, t testing.TB, depth int, through 
 	err = chain.ReadAt(ctx, "disk", got, 0)
 	took := time.Since(began)
 	must(t, c.Close())
-	if must(t, err, hold.Release(ctx)); !bytes.Equal(got, d.first) || len(hold.Chain()) != depth {
+	must(t, err, hold.Release(ctx))
+	if !bytes.Equal(got, d.first) || len(hold.Chain()) != depth {
 		t.Fatalf("the block is wrong, or the chain of %d layers is", len(hold.Chain()))
 	}
 	return took
@@ -119,7 +123,8 @@ func TestTheSDKAsksForAllIndexesAtOnce(t *testing.T) {
 	counting.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if d.firstBlock(ctx, t, 60, asItIs); requests.Load() != 61 {
+	d.firstBlock(ctx, t, 60, asItIs)
+	if requests.Load() != 61 {
 		t.Errorf("the first block took %d requests, want 60 indexes and one chunk", requests.Load())
 	}
 }

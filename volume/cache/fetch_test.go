@@ -54,7 +54,8 @@ func TestFiftyForksFetchWhatOneDoes(t *testing.T) {
 		c.waitUntilIdle()
 		return c.Stats().FetchedBytes
 	}
-	one, fifty := fetched(1), fetched(50)
+	one := fetched(1)
+	fifty := fetched(50)
 	t.Logf("one fork fetched %d bytes, and fifty %d", one, fifty)
 	if fifty > one*11/10 {
 		t.Fail()

@@ -61,7 +61,8 @@ func check(t testing.TB, err error) {
 // newStore makes a file of random bytes. Layer i rewrites block i of every 64,
 // so that each 256 KiB has a piece of every layer; one layer writes zeros.
 func newStore(t *testing.T, size int64, depth int) *store {
-	s, random := &store{want: make([]byte, size)}, rand.NewChaCha8([32]byte{})
+	s := &store{want: make([]byte, size)}
+	random := rand.NewChaCha8([32]byte{})
 	for i := range depth {
 		in := layer.Input{Name: "disk", Size: size, Data: bytes.NewReader(s.want), Whole: i == 0}
 		for at := int64(i) * block; i > 0 && at+block <= size; at += 64 * block {
@@ -71,7 +72,8 @@ func newStore(t *testing.T, size int64, depth int) *store {
 			in.Extents = []layer.Extent{{Length: size}}
 		}
 		for _, e := range in.Extents {
-			if clear(s.want[e.Offset:][:e.Length]); i != 7 {
+			clear(s.want[e.Offset:][:e.Length])
+			if i != 7 {
 				_, _ = random.Read(s.want[e.Offset:][:e.Length])
 			}
 		}
@@ -169,7 +171,8 @@ func TestReadAhead(t *testing.T) {
 				}
 			})
 		}
-		without, with := scan(Options{ReadAhead: -1}), scan(Options{})
+		without := scan(Options{ReadAhead: -1})
+		with := scan(Options{})
 		t.Logf("depth %d: %d round trips without read-ahead, and %d with it, in %d requests", depth, without, with, s.requests.Load())
 		if with > without/5 {
 			t.Errorf("depth %d: read-ahead only took the round trips from %d to %d", depth, without, with)
@@ -204,14 +207,16 @@ func TestTheCacheKeepsTheLatestAndNoMore(t *testing.T) {
 	c.fetcher.recentLimit = 0 // which leaves room for two decoded chunks, and nothing else
 	for i, step := range []struct{ at, requests int64 }{{0, 1}, {1, 2}, {0, 2}, {2, 3}, {0, 3}, {1, 4}} {
 		c.fetcher.running.Wait()
-		if check(t, s.read(t, f, step.at*mib, block)); s.requests.Load() != step.requests {
+		check(t, s.read(t, f, step.at*mib, block))
+		if s.requests.Load() != step.requests {
 			t.Fatalf("after read %d there were %d requests, want %d", i, s.requests.Load(), step.requests)
 		}
 	}
 }
 
 func TestManyReadersOfAFailingStore(t *testing.T) {
-	s, broken := newStore(t, 3*mib+123, 60), errors.New("broken")
+	s := newStore(t, 3*mib+123, 60)
+	broken := errors.New("broken")
 	for _, limit := range []int64{-1, 2 * mib, 0} {
 		s.before = nil
 		c, f := s.open(t, Options{MemoryBytes: limit, GiveUpAfter: time.Nanosecond})
@@ -283,7 +288,8 @@ func TestACorruptChunkFailsAlone(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	requests := s.requests.Load()
-	if check(t, s.read(t, f, 2*layer.ChunkSize, 2*layer.ChunkSize)); s.requests.Load() != requests {
+	check(t, s.read(t, f, 2*layer.ChunkSize, 2*layer.ChunkSize))
+	if s.requests.Load() != requests {
 		t.Error("the chunks after it were not kept")
 	}
 	s.objects[0][layer.ChunkSize+9] ^= 1

@@ -97,7 +97,8 @@ type request struct {
 func (c *connection) transmit(ctx context.Context, export Export) error {
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	room, size := semaphore.NewWeighted(maxRead), uint64(export.Size())
+	room := semaphore.NewWeighted(maxRead)
+	size := uint64(export.Size())
 	for {
 		var req request
 		if err := binary.Read(c.in, binary.BigEndian, &req); err != nil {

@@ -119,7 +119,8 @@ func appendLine(to []byte, key string, value []byte) []byte {
 }
 
 func (l *File) apply(key string, value []byte) {
-	if l.lines++; len(value) == 0 {
+	l.lines++
+	if len(value) == 0 {
 		delete(l.entries, key)
 	} else {
 		l.entries[key] = value
@@ -161,7 +162,8 @@ func (l *File) Sync() (err error) {
 	for l.syncing && l.synced < wanted {
 		l.idle.Wait()
 	}
-	file, covered := l.file, l.changes
+	file := l.file
+	covered := l.changes
 	switch {
 	case l.synced >= wanted:
 		return nil
@@ -199,17 +201,21 @@ func (l *File) rewrite() error {
 	for key, value := range l.entries {
 		data = appendLine(data, key, value)
 	}
-	if err = next.Truncate(0); err == nil {
+	err = next.Truncate(0)
+	if err == nil {
 		_, err = next.Write(data)
 	}
-	if err = errors.Join(err, l.sync(next)); err == nil {
+	err = errors.Join(err, l.sync(next))
+	if err == nil {
 		err = os.Rename(next.Name(), l.path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(next.Name()), next.Close())
 	}
 	l.file.Close()
-	l.file, l.lines, l.suspect = next, len(l.entries), false
+	l.file = next
+	l.lines = len(l.entries)
+	l.suspect = false
 	return dirs.Sync(filepath.Dir(l.path))
 }
 
@@ -226,6 +232,7 @@ func (l *File) Close() (err error) {
 	if len(l.entries) == 0 {
 		err = os.Remove(l.path)
 	}
-	err, l.file = errors.Join(err, l.file.Close()), nil
+	err = errors.Join(err, l.file.Close())
+	l.file = nil
 	return err
 }

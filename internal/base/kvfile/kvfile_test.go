@@ -96,7 +96,8 @@ func TestCallersShareASync(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		durable, syncs = before, syncs+1
+		durable = before
+		syncs = syncs + 1
 		return err
 	}
 	var wg sync.WaitGroup
@@ -111,7 +112,8 @@ func TestCallersShareASync(t *testing.T) {
 			}
 		})
 	}
-	if wg.Wait(); syncs > 2 {
+	wg.Wait()
+	if syncs > 2 {
 		t.Errorf("it took %d syncs", syncs)
 	}
 }

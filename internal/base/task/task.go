@@ -63,7 +63,8 @@ func (c Task) repeat(ctx context.Context, log *slog.Logger) {
 		interval, err := c.step(ctx)
 		notifier := c.Notifier
 		if err != nil {
-			interval, notifier = pauseAfterError, nil
+			interval = pauseAfterError
+			notifier = nil
 			if ctx.Err() == nil && time.Since(logged) > logEvery {
 				log.Warn("background work failed, and will be repeated", "chore", c.Name, "error", err)
 				logged = time.Now()

@@ -52,7 +52,8 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 				tx.DeleteRow(schema.LayerKey(serial))
 			}
 		}
-		if limit -= len(t.Layers) + len(t.Snapshots); limit <= 0 {
+		limit -= len(t.Layers) + len(t.Snapshots)
+		if limit <= 0 {
 			return true
 		}
 	}

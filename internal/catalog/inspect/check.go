@@ -21,7 +21,8 @@ func CheckPage(v *schema.View, after []byte, limit int) (suspects [][]byte, last
 	}
 	var keys, values [][]byte
 	v.Scan(from, schema.Key(endKey), limit, func(k schema.Key, data []byte) {
-		keys, values = append(keys, bytes.Clone(k)), append(values, bytes.Clone(data))
+		keys = append(keys, bytes.Clone(k))
+		values = append(values, bytes.Clone(data))
 	})
 	for i, k := range keys {
 		if check(v, k, values[i]) != "" {
@@ -98,8 +99,10 @@ func checkLayer(v *schema.View, l schema.Layer) string {
 	}
 	// Timing can break a chain that is read outside the order, so these reads
 	// get a view of their own.
-	again, check := schema.Layer{ID: l.ID, Depth: l.Depth}, schema.NewView(v.Shard, errorForwarder{v.Reader, v})
-	if check.CopyAncestors(&again, parent); l.State.Usable() && (again.Ancestors != l.Ancestors || again.Skip != l.Skip) {
+	again := schema.Layer{ID: l.ID, Depth: l.Depth}
+	check := schema.NewView(v.Shard, errorForwarder{v.Reader, v})
+	check.CopyAncestors(&again, parent)
+	if l.State.Usable() && (again.Ancestors != l.Ancestors || again.Skip != l.Skip) {
 		return fmt.Sprintf("%v has wrong copies of its ancestors", l.ID)
 	}
 	return ""
@@ -155,7 +158,8 @@ func checkHold(v *schema.View, h schema.Hold) string {
 
 // checkReference finds references that would keep a layer for ever.
 func checkReference(v *schema.View, k schema.Key) string {
-	layer, by := k.SerialAt(1), k.LastSerial()
+	layer := k.SerialAt(1)
+	by := k.LastSerial()
 	if string(k) == string(schema.HeadKey(layer, by)) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: by}); err == nil && s.Head.Serial == layer {
 			return ""

@@ -70,7 +70,8 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 		if v.DecodeRow(k, data, &t) && t.At >= since {
 			batches = append(batches, t)
 		}
-		if limit -= len(t.Layers) + len(t.Snapshots); limit <= 0 {
+		limit -= len(t.Layers) + len(t.Snapshots)
+		if limit <= 0 {
 			next = Bookmark{schema.Key(k).SerialAt(1), schema.Key(k).LastSerial()}
 		}
 		return limit > 0 && v.Err() == nil
@@ -85,7 +86,8 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 			l, _ := v.LayerOrLink(serial)
 			d := DeletionOf(&l)
 			if l.Orphan && d.At != t.At { // the row tells of the layer's first deletion
-				d.Size, d.Why = 0, whyOrphan
+				d.Size = 0
+				d.Why = whyOrphan
 			}
 			d.At = t.At
 			found = append(found, d)

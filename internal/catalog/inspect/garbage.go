@@ -19,13 +19,16 @@ func Trace(v *schema.View, tip uint64, garbage Garbage) []schema.Layer {
 		if !found {
 			break
 		}
-		garbage[serial], added, serial = true, append(added, l), l.ParentRow
+		garbage[serial] = true
+		added = append(added, l)
+		serial = l.ParentRow
 	}
 	return slices.DeleteFunc(added, func(l schema.Layer) bool { return l.IsLink })
 }
 
 func onlyKeptBy(v *schema.View, serial uint64, garbage Garbage) bool {
-	only, keepers := true, schema.Table(schema.TableReference).Serial(serial)
+	only := true
+	keepers := schema.Table(schema.TableReference).Serial(serial)
 	v.Fail(v.Reader.Scan(keepers, keepers.End(), func(k, _ []byte) bool {
 		only = len(k) > len(keepers) && k[len(keepers)] == schema.ByChild && garbage[schema.Key(k).LastSerial()]
 		return only

@@ -108,7 +108,8 @@ type Weight struct {
 // limit of their holds. It does not go above a link.
 func Weigh(v *schema.View, holders []uint32, limit int) Weight {
 	w := Weight{Holds: make([]int64, len(holders)), Bytes: make([]int64, len(holders))}
-	holds, ended := make([][]schema.Hold, len(holders)), Garbage{}
+	holds := make([][]schema.Hold, len(holders))
+	ended := Garbage{}
 	for i, holder := range holders {
 		holds[i] = v.Holds(holder, 0, limit)
 		limit -= len(holds[i])
@@ -120,7 +121,8 @@ func Weigh(v *schema.View, holders []uint32, limit int) Weight {
 	freed := map[uint64]schema.Layer{}
 	for _, h := range slices.Concat(holds...) {
 		for _, l := range Trace(v, h.Layer.Serial, ended) {
-			freed[l.ID.Serial], w.Total = l, w.Total+l.Spec.Size
+			freed[l.ID.Serial] = l
+			w.Total = w.Total + l.Spec.Size
 		}
 	}
 	for i := range holders {

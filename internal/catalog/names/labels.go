@@ -56,21 +56,27 @@ func intersect(v *schema.View, q Query) (serials []uint64, stoppedAt uint64) {
 	for i, l := range q.Labels {
 		indexes[i] = slices.Clip(schema.LabelKey(q.Namespace, l))
 	}
-	candidate, agreed := q.After+1, 0
+	candidate := q.After + 1
+	agreed := 0
 	for i := range q.Limit*len(indexes) + spareSeeks {
-		index, at := indexes[i%len(indexes)], uint64(0)
+		index := indexes[i%len(indexes)]
+		at := uint64(0)
 		v.Scan(index.Serial(candidate), index.End(), 1, func(k schema.Key, _ []byte) { at = k.LastSerial() })
 		if at == 0 {
 			return serials, 0
 		}
 		if at > candidate {
-			candidate, agreed = at, 0
+			candidate = at
+			agreed = 0
 		}
-		if agreed++; agreed == len(indexes) {
-			if serials = append(serials, candidate); len(serials) > q.Limit {
+		agreed++
+		if agreed == len(indexes) {
+			serials = append(serials, candidate)
+			if len(serials) > q.Limit {
 				return serials, 0
 			}
-			candidate, agreed = candidate+1, 0
+			candidate = candidate + 1
+			agreed = 0
 		}
 	}
 	return serials, candidate - 1

@@ -30,7 +30,8 @@ func TestABusyShardForwardsOnlyForAReason(t *testing.T) {
 			tx := schema.NewTx(nil, &state, schema.Env{})
 			HearLoad(&tx, *c.there)
 		}
-		tx, forwarded := schema.NewTx(nil, &state, schema.Env{Uptime: c.silence, Backlog: c.backlog}), 0
+		tx := schema.NewTx(nil, &state, schema.Env{Uptime: c.silence, Backlog: c.backlog})
+		forwarded := 0
 		for i := range uint64(100) {
 			forwarded += int(ChooseShard(&tx, ids.TokenAt(1, 0, i), schema.Layer{}))
 		}

@@ -66,7 +66,8 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 			page.Fenced = append(page.Fenced, k.HolderAt(1))
 		}
 	}
-	if page.Named = slices.Compact(page.Named); len(page.Named) > 0 {
+	page.Named = slices.Compact(page.Named)
+	if len(page.Named) > 0 {
 		page.Intent = tx.NewSerial()
 	}
 	return page
@@ -196,11 +197,13 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 
 // repairHold ends a hold whose layer is no longer usable (I3).
 func repairHold(tx *catalog.Tx, id ids.Hold) {
-	h, r := schema.Hold{ID: id}, &tx.State.Recovery
+	h := schema.Hold{ID: id}
+	r := &tx.State.Recovery
 	tx.Get(schema.HoldKey(id), &h)
 	if _, err := tx.UsableLayer(h.Layer); err != nil {
 		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseDropped}, tx.Env.Now)
-		if noteChange(tx); id.Holder != schema.LinkHolder {
+		noteChange(tx)
+		if id.Holder != schema.LinkHolder {
 			r.Holds++
 		}
 	}

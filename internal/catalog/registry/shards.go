@@ -24,7 +24,9 @@ func LearnShards(tx *catalog.Tx, n int) { tx.State.Shards = max(tx.State.Shards,
 // Join lets a shard grant.
 func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	s := tx.State
-	s.Ready, s.Secret, s.Horizon = true, secret, max(s.Horizon, horizon)
+	s.Ready = true
+	s.Secret = secret
+	s.Horizon = max(s.Horizon, horizon)
 	if s.FingerprintKey == "" {
 		s.FingerprintKey = secret
 	}

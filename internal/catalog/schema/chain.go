@@ -52,7 +52,8 @@ func (v *View) climb(l Layer, end []Entry) (next uint64) {
 			end[depth-top-1] = Entry{l.ID, l.Spec}
 			depth -= reach(depth)
 			l.decodeCopies(end[depth-top:int(l.Depth)-top-1], v)
-			if next = l.next(); depth > top {
+			next = l.next()
+			if depth > top {
 				l, _ = v.LayerOrLink(next)
 			}
 			continue
@@ -94,7 +95,8 @@ func (l *Layer) copies(n int, v *View) []Entry {
 
 func (l *Layer) decodeCopies(entries []Entry, v *View) {
 	c := codec{data: []byte(l.Ancestors), reading: true}
-	if l.codeCopies(&c, entries); c.damaged || len(c.data) > 0 {
+	l.codeCopies(&c, entries)
+	if c.damaged || len(c.data) > 0 {
 		v.FailDamaged(LayerKey(l.ID.Serial))
 	}
 }
@@ -109,7 +111,8 @@ func (l *Layer) codeCopies(c *codec, entries []Entry) {
 		if e.ID.Shard == below.Shard && e.ID.Serial < below.Serial {
 			distance = below.Serial - e.ID.Serial
 		}
-		if number(c, &distance); distance == 0 {
+		number(c, &distance)
+		if distance == 0 {
 			layerID(&e.ID, c)
 		} else if c.reading {
 			e.ID = ids.Layer{Shard: below.Shard, Serial: below.Serial - distance}

@@ -46,7 +46,8 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, v 
 		return
 	}
 	n, size := binary.Uvarint(c.data)
-	if *v = T(n); size <= 0 || uint64(*v) != n {
+	*v = T(n)
+	if size <= 0 || uint64(*v) != n {
 		c.damaged = true
 		return
 	}
@@ -63,7 +64,8 @@ func (c *codec) fixed(v []byte) {
 
 func (c *codec) text(v *string) {
 	size := uint64(len(*v))
-	if number(c, &size); c.reading {
+	number(c, &size)
+	if c.reading {
 		*v = string(c.take(size))
 	} else {
 		c.data = append(c.data, *v...)
@@ -84,7 +86,8 @@ var commonKinds = []string{"memory", "disk", SyntheticName}
 
 func (c *codec) kind(v *string) {
 	code := slices.Index(commonKinds, *v) + 1
-	switch number(c, &code); {
+	number(c, &code)
+	switch {
 	case code == 0:
 		c.text(v)
 	case code < 0 || code > len(commonKinds):
@@ -102,7 +105,8 @@ func (c *codec) flags(flags ...*bool) {
 			bits |= 1 << i
 		}
 	}
-	if number(c, &bits); c.reading {
+	number(c, &bits)
+	if c.reading {
 		for i, f := range flags {
 			*f = bits&(1<<i) != 0
 		}
@@ -111,7 +115,8 @@ func (c *codec) flags(flags ...*bool) {
 
 func list[T any](c *codec, items *[]T, fields func(*T, *codec)) {
 	n := uint64(len(*items))
-	if number(c, &n); c.reading {
+	number(c, &n)
+	if c.reading {
 		if n > uint64(len(c.data)) {
 			c.damaged = true
 			return

@@ -94,7 +94,8 @@ func (k Key) Token(t ids.Token) Key { return append(k, t[:]...) }
 func (k Key) End() Key {
 	end := slices.Clone(k)
 	for i := len(end) - 1; ; i-- {
-		if end[i]++; end[i] != 0 {
+		end[i]++
+		if end[i] != 0 {
 			return end[:i+1]
 		}
 	}

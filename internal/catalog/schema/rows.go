@@ -54,8 +54,10 @@ func (s *Spec) fields(c *codec) {
 	// The shift rides above the size, so that it costs other layers nothing.
 	const sizeBits = 42
 	packed := s.Size | int64(s.PartShift)<<sizeBits
-	if number(c, &packed); c.reading {
-		s.Size, s.PartShift = packed&(1<<sizeBits-1), uint8(packed>>sizeBits)
+	number(c, &packed)
+	if c.reading {
+		s.Size = packed & (1<<sizeBits - 1)
+		s.PartShift = uint8(packed >> sizeBits)
 	}
 	c.fixed(s.SHA256[:])
 }
@@ -93,7 +95,9 @@ type Layer struct {
 
 // fields needs the ID to be set, because rows refer to older rows by distance.
 func (l *Layer) fields(c *codec) {
-	child, copies, skips := l.ParentRow != 0, l.Ancestors != "", l.Skip != 0
+	child := l.ParentRow != 0
+	copies := l.Ancestors != ""
+	skips := l.Skip != 0
 	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
 	published := l.Published != 0
 	number(c, &l.State)

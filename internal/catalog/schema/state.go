@@ -192,10 +192,14 @@ func (v *View) HasRow(k []byte) bool { return v.Has(k) }
 // resumes it. An after of 0 ends the pass.
 func (tx *Tx) Checkpoint(p *Pass, after uint64, seen int) {
 	if p.After == 0 {
-		p.Began, p.Seen = tx.Env.Now, 0
+		p.Began = tx.Env.Now
+		p.Seen = 0
 	}
-	p.After, p.Seen = after, p.Seen+int64(seen)
+	p.After = after
+	p.Seen = p.Seen + int64(seen)
 	if after == 0 {
-		p.Finished, p.LastMillis, p.Seen = p.Finished+1, max(tx.Env.Now-p.Began, 0), 0
+		p.Finished = p.Finished + 1
+		p.LastMillis = max(tx.Env.Now-p.Began, 0)
+		p.Seen = 0
 	}
 }

@@ -30,7 +30,8 @@ type TokenRecord struct {
 func (r *TokenRecord) fields(c *codec) {
 	c.fixed(r.Fingerprint[:])
 	number(c, &r.Holder)
-	switch number(c, &r.Outcome); r.Outcome {
+	number(c, &r.Outcome)
+	switch r.Outcome {
 	case OutcomeRefused:
 		number(c, &r.Refusal)
 	case OutcomeHeld:

@@ -109,7 +109,8 @@ func (v *View) Unsealed(head ids.Layer) []Layer {
 		if !found || l.IsLink || l.State != Open {
 			break
 		}
-		open, serial = append(open, l), l.ParentRow
+		open = append(open, l)
+		serial = l.ParentRow
 	}
 	slices.Reverse(open)
 	return open
@@ -177,7 +178,8 @@ func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
 	var l Layer // it escapes, so there is one for all rows
 	seen := v.Scan(LayerKey(after+1), Table(TableLayer).End(), limit, func(k Key, data []byte) {
 		last = k.LastSerial()
-		if l = (Layer{ID: v.LayerID(last)}); v.DecodeRow(k, data, &l) && !l.IsLink {
+		l = (Layer{ID: v.LayerID(last)})
+		if v.DecodeRow(k, data, &l) && !l.IsLink {
 			layers = append(layers, l)
 		}
 	})

@@ -28,7 +28,8 @@ func Load(tx *catalog.Tx, req catalog.Request, parent ids.Layer, batch []Layer, 
 		}
 		depths := make([]int, len(batch))
 		for i, f := range batch {
-			if depths[i] = int(top.Depth) + 1; f.Back > 0 {
+			depths[i] = int(top.Depth) + 1
+			if f.Back > 0 {
 				depths[i] = depths[i-f.Back] + 1
 			}
 			if depths[i] > schema.MaxDepth {

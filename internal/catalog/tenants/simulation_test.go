@@ -384,7 +384,8 @@ func TestReportsAreIncremental(t *testing.T) {
 
 func TestLingeringUsageEndsWithTheHorizon(t *testing.T) {
 	c := newCluster(t, 1, 1, 10)
-	s, a := c.shards[0], Host("h")
+	s := c.shards[0]
+	a := Host("h")
 	hour := LingerFor.Milliseconds()
 	s.tx().Charge(a, Upload(5).Plus(Upload(7)))
 	s.tx().Linger(a, Upload(5))
@@ -407,7 +408,8 @@ func TestLingeringUsageEndsWithTheHorizon(t *testing.T) {
 
 func TestARecountFindsWrongCounts(t *testing.T) {
 	c := newCluster(t, 1, 1, 10)
-	s, a := c.shards[0], Namespace("a")
+	s := c.shards[0]
+	a := Namespace("a")
 	s.tx().Charge(a, Amounts{Snapshots: 2})
 	c.sync(s)
 	problems := func(snapshots int64) []string {

@@ -215,7 +215,8 @@ func valuesBelongToTheCaller(w *writer) {
 }
 
 func largeBatch(w *writer) {
-	b, value := new(engine.Batch), bytes.Repeat([]byte("tide"), 250)
+	b := new(engine.Batch)
+	value := bytes.Repeat([]byte("tide"), 250)
 	for i := range 2100 {
 		b.Add(engine.Put, fmt.Appendf(nil, "k%04d", i), value)
 	}

@@ -37,7 +37,8 @@ func cost(a, b string) int { return len(a) + len(b) + entryCost }
 // spanAt returns the last span that starts at or before a key, or two empty strings.
 func (c *cache) spanAt(key string) (from, to string) {
 	c.spans.Descend(key, func(f, t string) bool {
-		from, to = f, t
+		from = f
+		to = t
 		return false
 	})
 	return from, to
@@ -47,7 +48,8 @@ func (c *cache) get(key string) (value string, found, known bool) {
 	if c == nil {
 		return "", false, false
 	}
-	if value, found = c.rows.Get(key); found {
+	value, found = c.rows.Get(key)
+	if found {
 		return value, true, true
 	}
 	_, to := c.spanAt(key)
@@ -133,10 +135,12 @@ func (c *cache) evict() {
 	for c.size > c.budget {
 		var from, to string
 		c.spans.Ascend(c.hand, func(f, t string) bool {
-			from, to = f, t
+			from = f
+			to = t
 			return false
 		})
-		if c.hand = to; to == "" {
+		c.hand = to
+		if to == "" {
 			continue
 		}
 		c.remove(&c.spans, from)
@@ -145,7 +149,8 @@ func (c *cache) evict() {
 			c.remove(&c.rows, r.key)
 		}
 		if len(rows) == run {
-			if c.hand = successor(rows[run-1].key); c.hand < to {
+			c.hand = successor(rows[run-1].key)
+			if c.hand < to {
 				c.set(&c.spans, c.hand, to)
 			}
 		}

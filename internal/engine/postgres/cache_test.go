@@ -24,9 +24,12 @@ func TestCacheNeverLies(t *testing.T) {
 			}
 			return rows
 		}
-		c, misses, scans := newCache(budget), 0, 0
+		c := newCache(budget)
+		misses := 0
+		scans := 0
 		for step := range 5000 {
-			from, _ := key(), key()
+			from := key()
+			_ = key()
 			switch n := random.IntN(100); {
 			case n < 15:
 				p := page{from: from, to: beyond, limit: 1 + random.IntN(4), rows: between(from, beyond)}
@@ -47,7 +50,8 @@ func TestCacheNeverLies(t *testing.T) {
 				misses++
 			}
 			if rows := c.scan(from, to); rows != nil && from < to {
-				if scans++; !slices.Equal(slices.Collect(rows), between(from, to)) {
+				scans++
+				if !slices.Equal(slices.Collect(rows), between(from, to)) {
 					t.Fatalf("budget %d, step %d: [%q, %q) has %q, want %q", budget, step, from, to, slices.Collect(rows), between(from, to))
 				}
 			}

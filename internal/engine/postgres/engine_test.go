@@ -17,7 +17,8 @@ import (
 )
 
 func TestConformance(t *testing.T) {
-	d, shards := startDatabase(t), 0
+	d := startDatabase(t)
+	shards := 0
 	for _, cacheMiB := range []int{0, 1024} {
 		t.Run(fmt.Sprint("CacheMiB=", cacheMiB), func(t *testing.T) {
 			enginetest.Run(t, func(*testing.T) engine.Shard {
@@ -39,9 +40,11 @@ func TestAScanOfManyPagesSeesOneMoment(t *testing.T) {
 		wipe.Add(engine.Delete, fmt.Appendf(nil, "k%04d", i), nil)
 	}
 	d.check(s.Commit(d.begin(s), &fill)())
-	guard, seen := d.begin(s), 0 // with an empty cache
+	guard := d.begin(s) // with an empty cache
+	seen := 0
 	d.check(s.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool {
-		if seen++; seen == 1 {
+		seen++
+		if seen == 1 {
 			d.check(s.Commit(guard, &wipe)())
 		}
 		return true
@@ -55,7 +58,8 @@ func TestAScanOfManyPagesSeesOneMoment(t *testing.T) {
 // the primary dies, and they turn out never to have been.
 func TestACommitThatNoStandbyHasIsNeitherAcknowledgedNorRead(t *testing.T) {
 	d := startDatabase(t)
-	o, admin := d.options("a", 1), d.connect(d.primary)
+	o := d.options("a", 1)
+	admin := d.connect(d.primary)
 	o.Config.Postgres.URL = strings.Replace(o.Config.Postgres.URL, d.primary.Listen, d.primary.Listen+","+d.standbys[0].Listen, 1)
 	s := d.shard(o, 0)
 	guard := d.begin(s)
@@ -97,7 +101,8 @@ func TestACommitThatNoStandbyHasIsNeitherAcknowledgedNorRead(t *testing.T) {
 
 func TestANewEpochShutsOutAnotherNode(t *testing.T) {
 	d := startDatabase(t)
-	a, b := d.shard(d.options("a", 1), 0), d.shard(d.options("b", 1), 0)
+	a := d.shard(d.options("a", 1), 0)
+	b := d.shard(d.options("b", 1), 0)
 	old := d.begin(a)
 	// This is an arbiter that froze half way through sending a commit.
 	d.exec(d.connect(d.primary), `SET application_name = 'tidemark arbiter of shard 0'`, `BEGIN`, `UPDATE tidemark.shards SET seq = seq + 1`)
@@ -112,12 +117,15 @@ func TestANewEpochShutsOutAnotherNode(t *testing.T) {
 
 func TestUnsafeSettingsAreRefused(t *testing.T) {
 	d := startDatabase(t)
-	admin, s := d.connect(d.primary), d.shard(d.options("a", 1), 0)
+	admin := d.connect(d.primary)
+	s := d.shard(d.options("a", 1), 0)
 	for _, setting := range [][2]string{
 		{"fsync", "off"}, {"full_page_writes", "off"},
 		{"synchronous_commit", "off"}, {"synchronous_commit", "local"}, {"synchronous_commit", "remote_write"},
 	} {
-		name, value, guard := setting[0], setting[1], d.begin(s)
+		name := setting[0]
+		value := setting[1]
+		guard := d.begin(s)
 		d.exec(admin, fmt.Sprintf(`ALTER SYSTEM SET %s = '%s'`, name, value), `SELECT pg_reload_conf()`)
 		d.await("a running node refuses "+name, func() bool {
 			err := s.Commit(guard, put("k"))()
@@ -184,7 +192,8 @@ func TestLeadersAreSpreadOverTheLiveNodes(t *testing.T) {
 	}
 	start := func(node string) (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
-		e, ended := d.open(d.options(node, 6)), make(chan error)
+		e := d.open(d.options(node, 6))
+		ended := make(chan error)
 		go func() {
 			ended <- e.Run(ctx, func(ctx context.Context, _ ids.Shard, _ engine.Shard) {
 				count(node, 1)

@@ -42,7 +42,8 @@ func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
 	tenures := map[ids.Shard]tenure{}
 	for going, failing := true, false; going; going = clock.Sleep(ctx, renewEvery) {
 		var err error
-		if conn, err = e.renew(ctx, conn); err != nil && !failing && ctx.Err() == nil {
+		conn, err = e.renew(ctx, conn)
+		if err != nil && !failing && ctx.Err() == nil {
 			e.Log.Warn("cannot renew the leases", "error", err)
 		}
 		failing = err != nil
@@ -93,7 +94,8 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 		conn = nil
 	}
 	if conn == nil {
-		if conn, err = e.connect(ctx, "leases", nil); err != nil {
+		conn, err = e.connect(ctx, "leases", nil)
+		if err != nil {
 			return nil, err
 		}
 	}

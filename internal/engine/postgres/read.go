@@ -69,7 +69,8 @@ func (s *shard) Get(key []byte) ([]byte, bool, error) {
 		if err := s.fetchFirst(s.pool, new(pgx.Batch), &p); err != nil {
 			return nil, false, err
 		}
-		if found = len(p.rows) > 0 && p.rows[0].key == p.from; found {
+		found = len(p.rows) > 0 && p.rows[0].key == p.from
+		if found {
 			value = p.rows[0].value
 		}
 	}

@@ -124,7 +124,9 @@ func (s *shard) announce() {
 func (s *shard) await(ctx context.Context, seen engine.Guard, token uint64) error {
 	for {
 		s.mu.RLock()
-		at, moved, open := s.acknowledged, s.moved, s.writer != nil
+		at := s.acknowledged
+		moved := s.moved
+		open := s.writer != nil
 		ours := token == s.lastToken
 		s.mu.RUnlock()
 		switch {

@@ -135,7 +135,8 @@ func (w *writer) retire() {
 	}
 	w.queue = nil
 	if w.shard.writer == w {
-		w.shard.writer, w.cache = nil, nil
+		w.shard.writer = nil
+		w.cache = nil
 		w.announce()
 	}
 }
@@ -177,7 +178,8 @@ func (w *writer) queueWrites(b *pgx.Batch, writes []write) {
 		case each.op == engine.Delete:
 			deleted = append(deleted, []byte(each.key))
 		default:
-			keys, values = append(keys, []byte(each.key)), append(values, []byte(each.value))
+			keys = append(keys, []byte(each.key))
+			values = append(values, []byte(each.value))
 		}
 	}
 	if len(deleted) > 0 {

@@ -28,7 +28,8 @@ type audit struct {
 }
 
 func (a *audit) recall(file string) error {
-	a.file, a.differs = file, map[string][]byte{}
+	a.file = file
+	a.differs = map[string][]byte{}
 	data, err := os.ReadFile(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -60,7 +61,8 @@ func (a *audit) remember() error {
 func (a *audit) compare(view cluster.View, r *replica) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	members, own := view.Members[r.k.shard], r.rows.Digests()
+	members := view.Members[r.k.shard]
+	own := r.rows.Digests()
 	maps.DeleteFunc(a.differs, func(url string, _ []byte) bool { return members.At(url) == 0 })
 	for url, node := range view.Nodes {
 		theirs := node.Hosted[r.k.shard].Digest

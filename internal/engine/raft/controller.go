@@ -47,7 +47,8 @@ type leaderController struct {
 }
 
 func (st *leaderController) work(view cluster.View) {
-	s, self := st.leading.Load(), st.k.e.self.URL
+	s := st.leading.Load()
+	self := st.k.e.self.URL
 	if s == nil {
 		return
 	}

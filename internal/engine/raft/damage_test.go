@@ -73,7 +73,8 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 		{"log/*.log", flipBit}, {"log/*.log", cutInHalf}, {"log/*.log", os.Remove}, {"log/*.log", flipFirstBit}, {"log", os.RemoveAll},
 		{"rows/*.sst", flipBit}, {"rows/*.sst", os.Remove}, {"rows/MANIFEST*", flipBit}, {"rows", os.RemoveAll},
 	}
-	c, value := newCluster(t, 3, len(damages), 3), noise(100<<10)
+	c := newCluster(t, 3, len(damages), 3)
+	value := noise(100 << 10)
 	c.shortLog()
 	c.start(c.nodes...)
 	n := c.nodes[0]
@@ -110,7 +111,8 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 // Nothing reads the damaged row here but the digests.
 func TestDamageIsFoundWithoutARead(t *testing.T) {
 	t.Parallel()
-	c, value := newCluster(t, 3, 1, 3), noise(100<<10)
+	c := newCluster(t, 3, 1, 3)
+	value := noise(100 << 10)
 	c.start(c.nodes...)
 	n := c.others(c.write(0, "k", value))[0]
 	n.awaitRow("k", value)
@@ -147,7 +149,8 @@ func TestAPanicInRaftStopsOnlyItsReplica(t *testing.T) {
 	c.awaitBalance(3)
 	leader := c.write(0, "k", "before")
 	n := c.others(leader)[0]
-	victim, bystander := n.engine.Load().running(0), n.engine.Load().running(1)
+	victim := n.engine.Load().running(0)
+	bystander := n.engine.Load().running(1)
 	c.eventually(func() error {
 		forged := &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(leader.hosted(0).ID), To: &victim.id, Term: new(n.hosted(0).Term), Commit: new(uint64(1 << 40))}
 		leader.engine.Load().network.send(n.url, 0, forged)

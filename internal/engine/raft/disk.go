@@ -81,7 +81,8 @@ type disk struct {
 // openDisk opens or creates a replica's files. The caller closes the disk even
 // after an error, when it has what could be opened.
 func (k *supervisor) openDisk(id uint64) (*disk, error) {
-	d, dir := &disk{breaker: breaker.New()}, k.replicaDir(id)
+	d := &disk{breaker: breaker.New()}
+	dir := k.replicaDir(id)
 	var err error
 	d.mark, err = k.e.marks.Mark(k.shard, id)
 	if err != nil {

@@ -122,7 +122,8 @@ var _ engine.Engine = (*Engine)(nil)
 func Open(opts Options) (*Engine, error) {
 	tuning := defaults
 	if kib := opts.Config.Testing.RebuildKiB; kib > 0 {
-		tuning.rebuildRate, tuning.checkpointEntries = rate.Limit(kib<<10), 300
+		tuning.rebuildRate = rate.Limit(kib << 10)
+		tuning.checkpointEntries = 300
 	}
 	return open(opts, tuning)
 }

@@ -53,7 +53,8 @@ func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
 	random := rand.New(rand.NewPCG(*seed, 0))
 	replicas := 3 + 2*int(*seed%2)
 	c := newCluster(t, replicas+1, 2, replicas)
-	c.tuning.checkpointEntries, c.tuning.keptCheckpoints = 100, 1
+	c.tuning.checkpointEntries = 100
+	c.tuning.keptCheckpoints = 1
 	c.config.ReplaceAfter = time.Second
 	c.keepMarks = keepMarks
 	c.start(c.nodes...)

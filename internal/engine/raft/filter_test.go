@@ -10,11 +10,13 @@ import (
 func TestOfTwoCandidatesAtOnceOneGivesWay(t *testing.T) {
 	now := time.Now()
 	for index, want := range map[uint64]bool{8: true, 9: true, 10: false} {
-		a, b := candidacy{1, cluster.Position{Term: 2, Index: 9}, now}, candidacy{2, cluster.Position{Term: 2, Index: index}, now}
+		a := candidacy{1, cluster.Position{Term: 2, Index: 9}, now}
+		b := candidacy{2, cluster.Position{Term: 2, Index: index}, now}
 		if a.beats(b) != want || b.beats(a) == want {
 			t.Errorf("against a log of %d entries: %v, and the other way round %v", index, a.beats(b), b.beats(a))
 		}
-		if b.at = now.Add(crossing); a.beats(b) {
+		b.at = now.Add(crossing)
+		if a.beats(b) {
 			t.Error("an old candidacy stands in the way")
 		}
 	}

@@ -26,7 +26,8 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	if k.damage != nil {
 		waiting.state = cluster.Damaged
 	}
-	began, complained := time.Now(), time.Now()
+	began := time.Now()
+	complained := time.Now()
 	for ctx.Err() == nil && !k.removed() {
 		_, waiting.marked = k.recall(d)
 		k.enter(waiting)
@@ -48,7 +49,8 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 			return pass, nil
 		}
 		if time.Since(complained) > 3*time.Second && err.Error() != waiting.why {
-			waiting.why, complained = err.Error(), time.Now()
+			waiting.why = err.Error()
+			complained = time.Now()
 			k.log.Warn("the replica cannot start yet; if that lasts, see `tidemark force-start --help`", "why", err)
 		}
 		pause(ctx, changed)
@@ -186,7 +188,8 @@ func (k *supervisor) askQuorum(ctx context.Context) (cluster.Pass, error) {
 		if leader := k.e.Leader(k.shard); leader != "" {
 			var v quorumConfirmation
 			url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, confirmQuorumPath, k.shard, k.id, first)
-			if err = k.e.self.Call(ctx, http.MethodPost, url, &v); err == nil {
+			err = k.e.self.Call(ctx, http.MethodPost, url, &v)
+			if err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
 				case k.removed() || cluster.Forced(v.Term) < k.members().Forced:

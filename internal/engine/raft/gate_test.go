@@ -19,7 +19,9 @@ import (
 // is down, then both stop, and B's disk goes back to before the commit.
 func oneSurvivor(t *testing.T) (cl *testCluster, a, b, c *testNode) {
 	cl = newCluster(t, 3, 1, 3)
-	a, b, c = cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	a = cl.nodes[0]
+	b = cl.nodes[1]
+	c = cl.nodes[2]
 	cl.start(a, b, c)
 	cl.write(0, "k", "old")
 	b.awaitRow("k", "old")
@@ -73,7 +75,8 @@ func (n *testNode) awaitState(want cluster.State) {
 func (c *testCluster) wantNoLeader() {
 	c.Helper()
 	for range 30 {
-		if time.Sleep(tick); c.leading(0) != nil {
+		time.Sleep(tick)
+		if c.leading(0) != nil {
 			c.Fatalf("a leader was elected, and has k=%q", c.read(0, "k"))
 		}
 	}
@@ -134,7 +137,9 @@ func TestAnOldOrEmptyDiskCatchesUpBesideALeader(t *testing.T) {
 func TestDisksFromBeforeAChangeOfMembers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1, 3)
-	old, informed, joiners := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	old := c.nodes[:2]
+	informed := c.nodes[2]
+	joiners := c.nodes[3:]
 	c.start(c.nodes...)
 	c.write(0, "k", "old")
 	c.stop(c.nodes...)
@@ -166,7 +171,8 @@ func TestForgottenVotesWithFiveReplicas(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitBalance(5)
 	followers := c.others(c.write(0, "k", "v"))
-	absent, forgetful := followers[0], followers[1]
+	absent := followers[0]
+	forgetful := followers[1]
 	absent.awaitRow("k", "v")
 	c.isolate("/", absent)
 	candidate := absent.hosted(0)
@@ -191,16 +197,20 @@ func TestARemovedReplicaGetsNoAnswer(t *testing.T) {
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
 	c.awaitBalance(3)
-	n, gone := c.nodes[0], c.nodes[2]
-	e, id := n.engine.Load(), gone.hosted(0).ID
+	n := c.nodes[0]
+	gone := c.nodes[2]
+	e := n.engine.Load()
+	id := gone.hosted(0).ID
 	members := e.peers.Members()[0]
 	answered := func(id uint64) bool { return e.running(0).allow(&pb.Message{Type: pb.MsgVoteResp.Enum(), To: &id}) }
 	if !answered(id) || !answered(members.NextID()) {
 		t.Error("a member gets no answer, or one that has joined since the last news")
 	}
-	members.Version, members.Voters = members.Version+10, maps.Clone(members.Voters)
+	members.Version = members.Version + 10
+	members.Voters = maps.Clone(members.Voters)
 	delete(members.Voters, id)
-	if e.peers.Learn(0, members); answered(id) || n.hosted(0).Heard != members.Version {
+	e.peers.Learn(0, members)
+	if answered(id) || n.hosted(0).Heard != members.Version {
 		t.Error("it would still vote for a replica that it knows to be removed")
 	}
 }

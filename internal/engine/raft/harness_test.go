@@ -59,7 +59,9 @@ type testNode struct {
 
 func newCluster(t *testing.T, nodes, shards, replicas int) *testCluster {
 	c := &testCluster{T: t, config: config.Default(), tuning: defaults, leads: map[*testLead]bool{}}
-	c.config.Shards, c.config.Replicas, c.config.CacheMiB = shards, replicas, 16
+	c.config.Shards = shards
+	c.config.Replicas = replicas
+	c.config.CacheMiB = 16
 	for range nodes {
 		c.addNode()
 	}
@@ -72,7 +74,10 @@ func newCluster(t *testing.T, nodes, shards, replicas int) *testCluster {
 }
 
 // shortLog makes any replica that misses a few commits need a rebuild.
-func (c *testCluster) shortLog() { c.tuning.checkpointEntries, c.tuning.keptCheckpoints = 5, 1 }
+func (c *testCluster) shortLog() {
+	c.tuning.checkpointEntries = 5
+	c.tuning.keptCheckpoints = 1
+}
 
 type connKey struct{}
 
@@ -117,7 +122,8 @@ func (c *testCluster) isolate(path string, side ...*testNode) {
 func (n *testNode) ignore(path string, others []*testNode) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.deaf, n.path = map[string]bool{}, path
+	n.deaf = map[string]bool{}
+	n.path = path
 	for _, other := range others {
 		n.deaf[other.url] = true
 	}
@@ -177,7 +183,8 @@ func (n *testNode) run(e *Engine) {
 }
 
 func (n *testNode) lead(ctx context.Context, id ids.Shard, s engine.Shard) {
-	c, lead := n.c, &testLead{s, id, n}
+	c := n.c
+	lead := &testLead{s, id, n}
 	c.mu.Lock()
 	for other := range c.leads {
 		if other.id == id && other.node == n {
@@ -338,9 +345,11 @@ func (c *testCluster) awaitBalance(voters int) {
 	c.Helper()
 	c.eventually(func() error {
 		up := c.up()
-		replicas, leaders := make([]int, len(up)), make([]int, len(up))
+		replicas := make([]int, len(up))
+		leaders := make([]int, len(up))
 		for id := range ids.Shard(c.config.Shards) {
-			lead, ready := c.leading(id), 0
+			lead := c.leading(id)
+			ready := 0
 			for i, n := range up {
 				e := n.engine.Load()
 				members := e.peers.Members()[id]

@@ -56,7 +56,8 @@ func TestOneReplicaMovesToANewNode(t *testing.T) {
 
 func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
 	t.Parallel()
-	c, value := newCluster(t, 3, 1, 3), noise(200<<10)
+	c := newCluster(t, 3, 1, 3)
+	value := noise(200 << 10)
 	c.shortLog()
 	c.tuning.rebuildRate = 1 << 20
 	c.start(c.nodes...)
@@ -73,7 +74,8 @@ func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
 	n.start()
 	// The others write all the while, and would cut the log under the rebuild.
 	for i := 0; !n.hosted(0).Ready; i++ {
-		if c.write(0, "busy", fmt.Sprint(i)); i == 3000 {
+		c.write(0, "busy", fmt.Sprint(i))
+		if i == 3000 {
 			t.Fatal("the replica never catches up")
 		}
 		time.Sleep(tick / 5)
@@ -84,7 +86,8 @@ func TestARebuildThatIsCutShortStartsOver(t *testing.T) {
 
 func TestTheLogIsBounded(t *testing.T) {
 	t.Parallel()
-	c, value := newCluster(t, 1, 1, 1), noise(100<<10)
+	c := newCluster(t, 1, 1, 1)
+	value := noise(100 << 10)
 	c.tuning.checkpointBytes = 200 << 10
 	c.start(c.nodes...)
 	n := c.write(0, "first", "v")
@@ -108,7 +111,8 @@ func TestTheLogIsBounded(t *testing.T) {
 func TestTheLastFounderIsRemoved(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2, 1)
-	founder, transferTarget := c.nodes[0], c.addNode()
+	founder := c.nodes[0]
+	transferTarget := c.addNode()
 	c.start(founder)
 	c.write(0, "k", "v")
 	c.write(1, "k", "v")
@@ -142,7 +146,9 @@ func TestTheLastFounderIsRemoved(t *testing.T) {
 func TestANewNodeHearsOfADeadOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1, 1)
-	founder, dead, late := c.nodes[0], c.addNode(), c.addNode()
+	founder := c.nodes[0]
+	dead := c.addNode()
+	late := c.addNode()
 	c.start(founder, dead)
 	c.awaitBalance(1)
 	dead.stop()

@@ -25,5 +25,6 @@ func (m *meter) note(now time.Time, written uint64, caughtUp bool) {
 		kept := math.Exp(-float64(passed) / float64(meterMemory))
 		m.rate.Store(int64(kept*float64(m.rate.Load()) + (1-kept)*float64(written-m.written)/passed.Seconds()))
 	}
-	m.written, m.noted = written, now
+	m.written = written
+	m.noted = now
 }

@@ -16,7 +16,8 @@ const spreadTimeout = 2 * time.Second
 // have a replica on it. The order never depends on those, because this node's
 // view may be stale, and its order would outrank one from a better view.
 func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error) {
-	view, old := e.peers.View(), e.peers.NodeState(url)
+	view := e.peers.View()
+	old := e.peers.NodeState(url)
 	if _, known := view.Nodes[url]; !known && old == cluster.InService {
 		return nil, fmt.Errorf("%w: no node is called %q; give its url as tidemark topology shows it. A dead node with no replicas is forgotten after replace_after, and needs no removal", cluster.ErrRefused, url)
 	}
@@ -30,7 +31,8 @@ func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster
 	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
 	for changed := e.peers.Changed(); !e.peers.Spread(url); changed = e.peers.Changed() {
-		if pause(ctx, changed); ctx.Err() != nil {
+		pause(ctx, changed)
+		if ctx.Err() != nil {
 			return nil, errors.New("no other node has heard the order yet")
 		}
 	}

@@ -122,14 +122,16 @@ func TestOnlyAReplicasFirstRunNeedsNoChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	c := newCrawlingCluster(t)
 	c.awaitBalance(3)
-	leader, learner := c.fill(), c.addNode()
+	leader := c.fill()
+	learner := c.addNode()
 	learner.start()
 	c.eventually(func() error {
 		_, err := leader.engine.Load().SetNodeState(t.Context(), c.others(leader)[0].url, cluster.Draining)
 		return err
 	})
 	learner.awaitRebuild()
-	added, first := learner.engine.Load().peers.Members()[0].Term, learner.engine.Load().running(0).log.Floor().Term
+	added := learner.engine.Load().peers.Members()[0].Term
+	first := learner.engine.Load().running(0).log.Floor().Term
 	if first != added {
 		t.Fatalf("the replica was added in term %d, and let in only in %d", added, first)
 	}
@@ -155,7 +157,8 @@ func TestOnlyTheLeaderThatAddedAReplicaWelcomesIt(t *testing.T) {
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
 	c.awaitBalance(3)
-	adder, joiner := c.write(0, "k", "v"), c.addNode()
+	adder := c.write(0, "k", "v")
+	joiner := c.addNode()
 	joiner.start()
 	c.eventually(func() error {
 		shards, err := adder.engine.Load().SetNodeState(t.Context(), c.others(adder)[0].url, cluster.Draining)

@@ -85,7 +85,9 @@ func wake(c chan struct{}) {
 
 func (r *replica) describe(status *cluster.Replica) {
 	if s := r.leading.Load(); s != nil && s.term >= status.Term {
-		status.Leads, status.Term, status.WarmedUp = true, s.term, time.Since(s.began) > warmUp
+		status.Leads = true
+		status.Term = s.term
+		status.WarmedUp = time.Since(s.began) > warmUp
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung()
@@ -123,7 +125,8 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var heard time.Time
-	behind, leaderController := time.Now(), leaderController{replica: r}
+	behind := time.Now()
+	leaderController := leaderController{replica: r}
 	for {
 		select {
 		case <-ticker.C:
@@ -136,7 +139,8 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		if r.k.removed() || len(r.k.force) > 0 || r.k.e.room.Load() == exhausted {
 			return errRestart
 		}
-		view, now := r.k.e.peers.View(), time.Now()
+		view := r.k.e.peers.View()
+		now := time.Now()
 		if r.heardLeader.Swap(false) || r.leading.Load() != nil {
 			heard = now
 		}
@@ -200,7 +204,8 @@ func (r *replica) follow(ctx context.Context, lead engine.Lead) {
 	defer leads.Wait()
 	for ctx.Err() == nil {
 		changed := r.k.e.peers.Changed()
-		term, s := r.leadsIn(), r.leading.Load()
+		term := r.leadsIn()
+		s := r.leading.Load()
 		if s != nil && (s.term != term || s.ctx.Err() != nil) {
 			s.end()
 			r.leading.Store(nil)

@@ -54,7 +54,9 @@ func TestARestartedFollowerKeepsItsLeader(t *testing.T) {
 // before the commit, and C is in reach again. prepare returns how B goes back.
 func wantTheGate(t *testing.T, prepare func(b *testNode) (goBack func())) {
 	cl := withMarks(t)
-	a, b, c := cl.nodes[0], cl.nodes[1], cl.nodes[2]
+	a := cl.nodes[0]
+	b := cl.nodes[1]
+	c := cl.nodes[2]
 	cl.write(0, "k", "old")
 	b.awaitRow("k", "old")
 	b.stop()

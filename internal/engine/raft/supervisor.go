@@ -87,7 +87,10 @@ func (k *supervisor) status() (status cluster.Replica) {
 	if now.replica != nil {
 		now.replica.describe(&status)
 	}
-	status.ID, status.State, status.Why, status.Heard = now.id, now.state, now.why, heard
+	status.ID = now.id
+	status.State = now.state
+	status.Why = now.why
+	status.Heard = heard
 	if now.stopped() {
 		status.Stopped = time.Duration(k.stopped.Load())
 		status.Why = k.whyStopped(now)
@@ -194,7 +197,8 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 			k.enter(phase{})
 			return nil
 		}
-		if d, err = k.openDisk(k.id); err != nil {
+		d, err = k.openDisk(k.id)
+		if err != nil {
 			return err
 		}
 	}

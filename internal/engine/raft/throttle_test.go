@@ -19,7 +19,8 @@ func TestARebuildGivesWayToSlowCommitsButNotForEver(t *testing.T) {
 		if interval(slowCommit/2) != 0 || interval(2*slowCommit) != throttleInterval {
 			t.Error("it should rest after a slow commit, and only then")
 		}
-		if time.Sleep(throttleTimeout); interval(2*slowCommit) != 0 {
+		time.Sleep(throttleTimeout)
+		if interval(2*slowCommit) != 0 {
 			t.Error("it still gives way")
 		}
 	})

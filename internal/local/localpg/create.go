@@ -19,7 +19,8 @@ import (
 // create makes a data directory under another name first, so that a start
 // which is cut short leaves nothing that looks whole.
 func create(ctx context.Context, s config.LocalPostgres, bin, data string) error {
-	draft, fill := data+".new", initPrimary
+	draft := data + ".new"
+	fill := initPrimary
 	if s.Primary != "" {
 		fill = copyPrimary
 	}

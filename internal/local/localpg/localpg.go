@@ -64,7 +64,8 @@ func Exec(ctx context.Context, s config.LocalPostgres) error {
 		return err
 	}
 	data := filepath.Join(home, "data")
-	if _, err = os.Stat(data); errors.Is(err, fs.ErrNotExist) {
+	_, err = os.Stat(data)
+	if errors.Is(err, fs.ErrNotExist) {
 		err = create(ctx, s, bin, data)
 	}
 	if err != nil {
@@ -108,7 +109,8 @@ func becomeOwner(dir string) (string, error) {
 		return "", fmt.Errorf("becoming the user nobody: %w", err)
 	}
 	// A change of user cancels the order to die with the cluster.
-	if err = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); os.Getppid() != parent {
+	err = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+	if os.Getppid() != parent {
 		err = errors.New("the cluster has ended")
 	}
 	return fmt.Sprint("/proc/self/fd/", fd), err

@@ -40,7 +40,9 @@ func Init(dir string) error {
 		return err
 	}
 	template := newTemplate(pkix.Name{CommonName: "Tidemark authority " + rand.Text()[:8]}, 20*year)
-	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	template.IsCA = true
+	template.MaxPathLenZero = true
+	template.KeyUsage = x509.KeyUsageCertSign
 	certificate, key, err := sign(template, template, nil)
 	if err != nil {
 		return err
@@ -137,7 +139,8 @@ func sign(template, parent *x509.Certificate, signer any) (certificate, key []by
 	if signer == nil {
 		signer = private
 	}
-	if certificate, err = x509.CreateCertificate(rand.Reader, template, parent, private.Public(), signer); err != nil {
+	certificate, err = x509.CreateCertificate(rand.Reader, template, parent, private.Public(), signer)
+	if err != nil {
 		return nil, nil, err
 	}
 	key, err = x509.MarshalPKCS8PrivateKey(private)

@@ -58,7 +58,8 @@ func TestGrantsNeedNeitherShard0NorTheBucket(t *testing.T) {
 	pin := func(holder uint32) error {
 		return g.check(t.Context(), caller(certs.Host, "a"), api.RepositoryServicePinProcedure, &api.PinRequest{Holder: ids.Holder{Number: holder}.String()})
 	}
-	o.hosts, o.err = append(o.hosts, "a"), errors.New("down")
+	o.hosts = append(o.hosts, "a")
+	o.err = errors.New("down")
 	wantReason(t, "its own holder, never used here before", pin(5), "")
 	wantReason(t, "another's", pin(4), api.PermissionDenied)
 	wantReason(t, "that of links", pin(0), api.PermissionDenied)
@@ -87,8 +88,10 @@ func TestExpiryOnAnOpenConnection(t *testing.T) {
 }
 
 func TestRevocationsWhileTheStoreIsDown(t *testing.T) {
-	dir, down := t.TempDir(), &outside{err: errors.New("down")}
-	good, bad := caller(certs.Admin, "good"), caller(certs.Admin, "bad")
+	dir := t.TempDir()
+	down := &outside{err: errors.New("down")}
+	good := caller(certs.Admin, "good")
+	bad := caller(certs.Admin, "bad")
 	wantReason(t, "a new node", start(t, down, dir).authenticate(good), api.Unavailable)
 	start(t, &outside{}, dir)
 	wantReason(t, "one that has seen an empty list", start(t, down, dir).authenticate(good), "")

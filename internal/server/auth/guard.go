@@ -112,7 +112,8 @@ var (
 
 // rolesFor says who may reach a path. Nil means that it needs no credential.
 func rolesFor(req *http.Request) []certs.Role {
-	path, get := req.URL.Path, req.Method == http.MethodGet
+	path := req.URL.Path
+	get := req.Method == http.MethodGet
 	under := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
 	switch {
 	case req.URL.RawPath != "": // the mux may read an odd spelling in another way

@@ -79,7 +79,8 @@ func (h *hosts) extend(fromCopy bool) error {
 		if err != nil {
 			return err
 		}
-		if h.names.Store(new(append(names, page.Hosts...))); !page.More {
+		h.names.Store(new(append(names, page.Hosts...)))
+		if !page.More {
 			return nil
 		}
 	}

@@ -53,7 +53,8 @@ func openRevocations(bucket Bucket, dir string) *revocations {
 	set := map[string]bool{}
 	text, _ := os.ReadFile(r.path) // without it, clients wait for the bucket
 	if lines := strings.Fields(string(text)); len(lines) > 0 && string(text) == fileOf(lines[1:]) {
-		r.onDisk, r.usable = true, true
+		r.onDisk = true
+		r.usable = true
 		for _, id := range lines[1:] {
 			set[id] = true
 		}

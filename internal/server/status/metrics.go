@@ -56,7 +56,8 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	if m.leads(id) {
 		c, _ = m.observer.Cluster.GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(id)}) // a failure shows as not leading
 	}
-	if s.gauge("shard_leading", "1 if this node leads the shard, and the shard commits.", oneIf(c != nil)); c == nil {
+	s.gauge("shard_leading", "1 if this node leads the shard, and the shard commits.", oneIf(c != nil))
+	if c == nil {
 		return
 	}
 	s.problems("shard_problem", c.Problems)

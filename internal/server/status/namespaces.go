@@ -68,7 +68,8 @@ func sendUsage(to chan<- prometheus.Metric, all []*api.Namespace) {
 }
 
 func atLimit(n *api.Namespace) bool {
-	q, used := n.Quota, n.Usage
+	q := n.Quota
+	used := n.Usage
 	reached := func(limit *int64, used int64) bool { return limit != nil && used >= *limit }
 	return q != nil && (reached(q.Bytes, used.StoredBytes+used.OpenUploadBytes) || reached(q.Snapshots, used.Snapshots) ||
 		reached(q.Names, used.Names) || reached(q.OpenUploads, used.OpenUploads))

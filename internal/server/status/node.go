@@ -38,7 +38,8 @@ func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
 		if leader, _ := view.Leader(shard); leader == "" && r.State == cluster.Running && !r.Ready {
 			r.Why = "its shard has no leader; if that lasts, see `tidemark force-start --help`"
 		} else if r.Ready && r.Learner { // losing a voter now is as bad as if it were not there
-			r.Ready, r.Why = false, "it has caught up, and waits for its vote"
+			r.Ready = false
+			r.Why = "it has caught up, and waits for its vote"
 		}
 		furthest := r.Commit
 		for _, node := range view.Nodes {

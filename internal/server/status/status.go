@@ -64,7 +64,8 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 		status.Shards = append(status.Shards, shard)
 		wg.Go(func() {
 			var err error
-			if shard.Collector, err = o.Cluster.GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(id)}); err != nil {
+			shard.Collector, err = o.Cluster.GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(id)})
+			if err != nil {
 				shard.Error = inWords(err)
 			}
 		})
@@ -72,7 +73,8 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	wg.Wait()
 	view := o.view() // it knows the silent nodes too
 	for _, n := range status.Nodes {
-		n.Zone, n.Duty = view.Nodes[n.Url].Zone, string(view.Nodes[n.Url].NodeState)
+		n.Zone = view.Nodes[n.Url].Zone
+		n.Duty = string(view.Nodes[n.Url].NodeState)
 	}
 	return status, nil
 }
@@ -109,7 +111,8 @@ func (o *Observer) Suspects(ctx context.Context) (*api.ListSuspectsResponse, err
 	if err != nil {
 		return nil, err
 	}
-	numbers, all := slices.Sorted(maps.Keys(silent.Holders)), &api.ListSuspectsResponse{Count: silent.Suspects}
+	numbers := slices.Sorted(maps.Keys(silent.Holders))
+	all := &api.ListSuspectsResponse{Count: silent.Suspects}
 	for _, number := range numbers {
 		all.Suspects = append(all.Suspects, &api.Suspect{Holder: silent.Holders[number]})
 	}
@@ -135,7 +138,8 @@ func (o *Observer) weigh(ctx context.Context, shards uint32, numbers []uint32) [
 	for shard := range shards {
 		wg.Go(func() {
 			var err error
-			if parts[shard], err = o.Cluster.WeighHolders(ctx, &api.WeighHoldersRequest{Shard: shard, Numbers: numbers}); err != nil {
+			parts[shard], err = o.Cluster.WeighHolders(ctx, &api.WeighHoldersRequest{Shard: shard, Numbers: numbers})
+			if err != nil {
 				parts[shard] = &api.ListSuspectsResponse{Incomplete: inWords(err)}
 			}
 		})

@@ -36,7 +36,8 @@ func BenchmarkLifeOfAnObject(b *testing.B) {
 	}
 	data := make([]byte, 8<<10)
 	rand.Read(data)
-	sum, keys := sha256.Sum256(data), make([]string, objects)
+	sum := sha256.Sum256(data)
+	keys := make([]string, objects)
 	phases := []struct {
 		name      string
 		step      int
@@ -61,7 +62,8 @@ func BenchmarkLifeOfAnObject(b *testing.B) {
 			p := &phases[n]
 			var requests errgroup.Group
 			requests.SetLimit(128)
-			began, used := time.Now(), cpuTime(b, cluster.Stores()[0])
+			began := time.Now()
+			used := cpuTime(b, cluster.Stores()[0])
 			for i := 0; i < objects; i += p.step {
 				requests.Go(func() error { return p.do(i) })
 			}

@@ -68,7 +68,8 @@ func noPause(time.Duration) {}
 // checkpoint hash prefixes its work on the oldest segment over a span of time. It
 // goes by directory, because each sync of one writes most of its blocks.
 func (f *files) checkpoint(s *segment, span time.Duration, pause func(time.Duration)) error {
-	began, total := time.Now(), 0
+	began := time.Now()
+	total := 0
 	alive := f.survivors(s)
 	for _, keys := range alive {
 		total += len(keys) + 1
@@ -116,7 +117,8 @@ func (f *files) survivors(s *segment) map[string][]string {
 
 // checkpointAll empties the log as fast as it can, and frees its space.
 func (f *files) checkpointAll() error {
-	ended, count := f.log.ended(0), 0
+	ended := f.log.ended(0)
+	count := 0
 	for _, s := range ended {
 		for _, keys := range f.survivors(s) {
 			count += len(keys) + 1

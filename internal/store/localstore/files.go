@@ -77,7 +77,8 @@ func openFiles(dir, bucket string, d disk) (_ *files, err error) {
 	if err := errors.Join(os.MkdirAll(f.bucket, 0o755), f.emptyStaging()); err != nil {
 		return nil, err
 	}
-	if f.log, err = openLog(filepath.Join(dir, ".log"), f.disk); err != nil {
+	f.log, err = openLog(filepath.Join(dir, ".log"), f.disk)
+	if err != nil {
 		return nil, err
 	}
 	f.thinned.Store(f.log.dir, true)
@@ -331,7 +332,8 @@ func (f *files) hasETag(key, want string) error {
 // name makes a staged file the object of a key.
 func (f *files) name(staged, key string, replace bool) error {
 	// Renames between directories share one lock for the whole file system. Links do not.
-	name, path := unix.Link, f.path(key)
+	name := unix.Link
+	path := f.path(key)
 	if replace {
 		name = func(from, to string) error {
 			return f.takeName(to, func(to string) error { return unix.Rename(from, to) })
@@ -339,7 +341,8 @@ func (f *files) name(staged, key string, replace bool) error {
 	}
 	err := name(staged, path)
 	if err == unix.ENOENT {
-		if err = f.makeDir(filepath.Dir(path)); err == nil {
+		err = f.makeDir(filepath.Dir(path))
+		if err == nil {
 			err = name(staged, path)
 		}
 	}
@@ -466,7 +469,8 @@ func (f *files) openLocked(key string) (object, error) {
 		return object{}, err
 	}
 	o := object{File: file}
-	if o.info, err = file.Stat(); err == nil && o.info.IsDir() {
+	o.info, err = file.Stat()
+	if err == nil && o.info.IsDir() {
 		err = fs.ErrNotExist
 	}
 	if err == nil {
@@ -491,7 +495,8 @@ func readSum(file *os.File) []byte {
 
 // remove returns an error for each key that may still have an object.
 func (f *files) remove(keys ...string) []error {
-	errs, commits := make([]error, len(keys)), make([]*commit, len(keys))
+	errs := make([]error, len(keys))
+	commits := make([]*commit, len(keys))
 	var removals sync.WaitGroup
 	for i, key := range keys {
 		if !validKey(key) {
@@ -503,7 +508,8 @@ func (f *files) remove(keys ...string) []error {
 			lock := f.lock(key)
 			lock.Lock()
 			defer lock.Unlock()
-			if errs[i] = f.unlink(key); errs[i] == nil {
+			errs[i] = f.unlink(key)
+			if errs[i] == nil {
 				commits[i] = f.log.append(removed, key, nil)
 			}
 		})

@@ -122,7 +122,8 @@ func checked(body io.Reader, crc32, crc32c, crc64, sha1 *string) (_ io.Reader, e
 		utils.HashTypeCRC32: crc32, utils.HashTypeCRC32C: crc32c, utils.HashTypeCRC64NVME: crc64, utils.HashTypeSha1: sha1,
 	} {
 		if sum != nil {
-			if body, err = utils.NewHashReader(body, *sum, kind); err != nil {
+			body, err = utils.NewHashReader(body, *sum, kind)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -158,7 +159,8 @@ func (g *gateway) GetObject(_ context.Context, in *s3.GetObjectInput) (*s3.GetOb
 	} else if err != nil {
 		return nil, err
 	}
-	tag, size := etag(o.sum), o.info.Size()
+	tag := etag(o.sum)
+	size := o.info.Size()
 	start, length, partial, err := backend.ParseObjectRange(size, *in.Range)
 	if err == nil {
 		err = backend.EvaluatePreconditions(*tag, o.info.ModTime(), backend.PreConditions{

@@ -141,7 +141,8 @@ func (l *log) append(k kind, key string, data []byte) *commit {
 
 func (l *log) runCommits() {
 	for c := l.advance(); c != nil; c = l.advance() {
-		began, shared := time.Now(), len(c.keys) > 1
+		began := time.Now()
+		shared := len(c.keys) > 1
 		c.err = l.write(c)
 		close(c.done)
 		if shared {
@@ -157,7 +158,8 @@ func (l *log) advance() *commit {
 	if l.writing != nil {
 		l.idle = l.writing.frame
 	}
-	l.writing, l.next = l.next, nil
+	l.writing = l.next
+	l.next = nil
 	return l.writing
 }
 
@@ -208,7 +210,9 @@ func (l *log) current() (*segment, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.file, l.keys, l.segments = file, 0, append(l.segments, s)
+	l.file = file
+	l.keys = 0
+	l.segments = append(l.segments, s)
 	return s, nil
 }
 

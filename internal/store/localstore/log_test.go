@@ -49,7 +49,8 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, luck := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+			random := rand.New(rand.NewPCG(seed, 0))
+			luck := rand.New(rand.NewPCG(seed, 1))
 			keys := []string{"top", "a/1", "a/2", "b/c/1", "b/d/1"}
 			allowed := map[string][]string{}
 			for _, key := range keys {
@@ -71,13 +72,16 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 				}
 			}
 			for step := 0; step < 80 && !t.Failed(); step++ {
-				key, data, replace := keys[random.IntN(len(keys))], fmt.Sprint("data ", step), random.IntN(2) == 0
+				key := keys[random.IntN(len(keys))]
+				data := fmt.Sprint("data ", step)
+				replace := random.IntN(2) == 0
 				failing := random.IntN(20) // which of this step's syncs fails, if it has so many
 				d.before = func(path string) error {
 					mu.Lock()
 					defer mu.Unlock()
 					cut("before a sync of " + path)
-					if failing--; failing == -1 {
+					failing--
+					if failing == -1 {
 						return errors.New("the disk failed")
 					}
 					return nil
@@ -103,7 +107,8 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 						allowed[key] = []string{data}
 					}
 				case "remove":
-					failing, allowed[key] = -1, append(allowed[key], absent)
+					failing = -1
+					allowed[key] = append(allowed[key], absent)
 					check(f.remove(key)[0])
 					allowed[key] = []string{absent}
 				case "end":
@@ -118,7 +123,8 @@ func TestAPowerCutAtAnyMoment(t *testing.T) {
 				if err != nil && failing >= 0 {
 					t.Fatalf("%s\n%v", strings.Join(story, "\n"), err)
 				}
-				if d.before = nil; err != nil || do == "kill" || do == "cut" {
+				d.before = nil
+				if err != nil || do == "kill" || do == "cut" {
 					f = d.start()
 				}
 				if got := read(f, key); slices.Contains(allowed[key], got) {
@@ -155,7 +161,8 @@ func TestAFailedSyncLeadsToAReplay(t *testing.T) {
 	if f.checkpointAll() == nil {
 		t.Error("a checkpoint succeeded although its sync failed")
 	}
-	if d.before = nil; f.checkpointAll() == nil || put(f, "other", "bytes", false) == nil {
+	d.before = nil
+	if f.checkpointAll() == nil || put(f, "other", "bytes", false) == nil {
 		t.Error("a later sync was believed")
 	}
 	want(t, d.start(), "after a restart", "key", "bytes")
@@ -176,7 +183,8 @@ func TestNothingVouchesForALoggedPutInFlight(t *testing.T) {
 		f := d.start()
 		check(put(f, "a/earlier", "bytes", false))
 		var calls sync.WaitGroup
-		syncing, finish := make(chan struct{}), make(chan struct{})
+		syncing := make(chan struct{})
+		finish := make(chan struct{})
 		holdUp := sync.OnceFunc(func() { close(syncing); <-finish })
 		d.before = func(path string) error {
 			if filepath.Ext(path) == ".log" {

@@ -150,7 +150,8 @@ func (d *model) cut(random *rand.Rand) *model {
 		maps.Copy(all, versions[0])
 		for _, name := range slices.Sorted(maps.Keys(all)) {
 			inode, kept := versions[random.IntN(2)][name]
-			path, file := filepath.Join(to, name), d.files[inode]
+			path := filepath.Join(to, name)
+			file := d.files[inode]
 			switch {
 			case !kept || name == ".staging":
 			case inode == 0:

@@ -183,7 +183,8 @@ func (w *workload) ask(t *testing.T, i int64) {
 
 // check requires every object that was vouched for, none that was deleted, and any other to be whole.
 func (w *workload) check(t *testing.T) {
-	kept, wrong := map[any]int{}, 0
+	kept := map[any]int{}
+	wrong := 0
 	for i := range w.next.Load() {
 		key, want := numbered(i)
 		by, vouched := w.vouched.Load(i)
@@ -198,7 +199,8 @@ func (w *workload) check(t *testing.T) {
 		} else if err == nil && string(got) == string(want) {
 			kept[by]++
 		} else if vouched || !errors.Is(err, store.ErrMissing) {
-			if wrong++; wrong <= 3 {
+			wrong++
+			if wrong <= 3 {
 				t.Errorf("%s, vouched for by %v, is lost or torn: %v", key, by, err)
 			}
 		}

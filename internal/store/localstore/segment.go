@@ -85,14 +85,17 @@ func (s *segment) scan(visit func(k kind, key string, data []byte) error) error 
 	if err != nil {
 		return err
 	}
-	in, header, buffer := bufio.NewReader(file), make([]byte, frameHeader), []byte(nil)
+	in := bufio.NewReader(file)
+	header := make([]byte, frameHeader)
+	buffer := []byte(nil)
 	for left := info.Size(); left >= blockSize; {
 		if _, err := io.ReadFull(in, header); err != nil {
 			return err
 		}
 		length := int(binary.BigEndian.Uint32(header[4:]))
 		padded := length + padding(frameHeader+length)
-		if left -= int64(frameHeader + padded); left < 0 || length > maxFrame {
+		left -= int64(frameHeader + padded)
+		if left < 0 || length > maxFrame {
 			break
 		}
 		buffer = slices.Grow(buffer[:0], padded)[:padded]

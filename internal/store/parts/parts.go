@@ -43,7 +43,8 @@ func (h *Hash) Write(p []byte) (int, error) {
 		h.part.Write(p[:n])
 		h.sums = append(h.sums, [sha256.Size]byte(h.part.Sum(nil)))
 		h.part.Reset()
-		p, h.filled = p[n:], 0
+		p = p[n:]
+		h.filled = 0
 	}
 	h.part.Write(p)
 	h.filled += int64(len(p))

@@ -15,7 +15,8 @@ func TestAHashAgreesWithItsParts(t *testing.T) {
 			sums = append(sums, sha256.Sum256(data[offset:offset+length]))
 		}
 		for step := 1; step <= size; step++ {
-			split, whole := NewHash(4), NewHash(0)
+			split := NewHash(4)
+			whole := NewHash(0)
 			for piece := range slices.Chunk(data, step) {
 				split.Write(piece)
 				whole.Write(piece)

@@ -128,7 +128,8 @@ func (t trial) createRace() {
 }
 
 func (t trial) verify() {
-	key, data := t.prefix+"key", []byte("bytes")
+	key := t.prefix + "key"
+	data := []byte("bytes")
 	t.want("create", t.Create(t.ctx, key, data), nil)
 	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), store.ErrMismatch)
 	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), store.ErrMismatch)
@@ -153,7 +154,8 @@ func (t trial) openFrom() {
 }
 
 func (t trial) delete() {
-	kept, gone := t.prefix+"kept", t.prefix+"gone & <escaped>"
+	kept := t.prefix + "kept"
+	gone := t.prefix + "gone & <escaped>"
 	t.want("create", errors.Join(t.Create(t.ctx, kept, []byte("k")), t.Create(t.ctx, gone, []byte("g"))), nil)
 	for range 2 {
 		errs := t.Delete(t.ctx, []string{gone, t.prefix + "never"}) // a key that is named twice crashes Ceph 16
@@ -176,7 +178,8 @@ func (t trial) listAll(prefix, after string) (all []store.Object, pages int) {
 		page, more, err = t.List(t.ctx, prefix, after)
 		t.want("list", err, nil)
 		t.undate(page)
-		if all = append(all, page...); len(page) > 0 {
+		all = append(all, page...)
+		if len(page) > 0 {
 			after = page[len(page)-1].Key
 		} else if more {
 			t.Fatal("an empty page says that there is more")
@@ -192,7 +195,8 @@ func (t trial) list() {
 	puts.SetLimit(64)
 	for i := range 1100 {
 		o := store.Object{Key: fmt.Sprintf("%sin/%d/%04d", t.prefix, i/400, i), Size: int64(i % 7)}
-		want, keys = append(want, o), append(keys, o.Key)
+		want = append(want, o)
+		keys = append(keys, o.Key)
 		puts.Go(func() error { return t.Create(t.ctx, o.Key, make([]byte, o.Size)) })
 	}
 	t.want("create", errors.Join(puts.Wait(), t.Create(t.ctx, t.prefix+"inside", nil)), nil)
@@ -227,7 +231,8 @@ func (t trial) churn() {
 				if err := errors.Join(created, listed, t.Delete(t.ctx, []string{key})[0]); err != nil {
 					return err
 				}
-				if t.undate(page); !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
+				t.undate(page)
+				if !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
 					return fmt.Errorf("%v lacks %s or the anchor", page, key)
 				}
 			}
@@ -262,7 +267,8 @@ func (t trial) presignPut(key string, data []byte, valid time.Duration) store.Tr
 
 func (t trial) transfers() {
 	for _, size := range []int{0, 1, 16 << 10, 5<<20 + 1} {
-		key, data := t.prefix+strconv.Itoa(size), make([]byte, size)
+		key := t.prefix + strconv.Itoa(size)
+		data := make([]byte, size)
 		rand.Read(data)
 		put := t.presignPut(key, data, time.Hour)
 		get, err := t.PresignGet(key, time.Hour)
@@ -293,7 +299,9 @@ func (t trial) transfers() {
 }
 
 func (t trial) boundPut() {
-	key, data, other := t.prefix+"key", []byte("declared"), []byte("imposter")
+	key := t.prefix + "key"
+	data := []byte("declared")
+	other := []byte("imposter")
 	put := t.presignPut(key, data, time.Hour)
 	refused := func(what string, transfer store.Transfer, body []byte) {
 		t.Helper()
@@ -317,7 +325,8 @@ func (t trial) boundPut() {
 			changed.Headers[name] = base64.StdEncoding.EncodeToString(sum[:])
 			refused("other bytes and their checksum", changed, other)
 		}
-		if delete(changed.Headers, name); !strings.EqualFold(name, "Content-Length") { // which the client adds
+		delete(changed.Headers, name)
+		if !strings.EqualFold(name, "Content-Length") { // which the client adds
 			refused("no "+name, changed, data)
 		}
 	}

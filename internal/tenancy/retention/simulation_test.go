@@ -104,7 +104,8 @@ func (s *simulation) checkpoint() {
 	if s.chance(20) {
 		req.TtlMs, expires = s.ttl()
 	}
-	parent, head := s.anySnapshot(), ""
+	parent := s.anySnapshot()
+	head := ""
 	if parent != nil && s.chance(40) {
 		head = parent.Head
 	} else {
@@ -153,7 +154,8 @@ func (s *simulation) delete(k *known, replacement string) bool {
 // squash takes one of a squash's two steps.
 func (s *simulation) squash(k *known) {
 	if len(s.squashes) > 0 && s.chance(50) {
-		original, made := s.squashes[0][0], s.squashes[0][1]
+		original := s.squashes[0][0]
+		made := s.squashes[0][1]
 		s.squashes = s.squashes[1:]
 		if !original.deleted && !made.deleted && s.delete(original, made.Id) {
 			made.expires = original.expires // the user has never seen the copy
@@ -234,7 +236,8 @@ func (s *simulation) act() {
 	s.acting = true
 	defer func() { s.acting = false }()
 	s.moment++
-	k, n := s.anySnapshot(), s.anyNode()
+	k := s.anySnapshot()
+	n := s.anyNode()
 	switch roll := s.random.IntN(200); {
 	case roll < 80 || k == nil:
 		s.checkpoint()
@@ -279,7 +282,8 @@ func (s *simulation) around(to *testNode, name string, call func() error) error 
 		s.checkedAt = s.moment
 	}
 	if name == "DeleteDue" {
-		checkedAt, unjudged := s.checkedAt, call
+		checkedAt := s.checkedAt
+		unjudged := call
 		call = func() error {
 			s.judgeSoFar = func() { s.judge(checkedAt) }
 			err := unjudged()

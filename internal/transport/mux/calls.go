@@ -18,7 +18,8 @@ func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 	reply, err := c.Pin(ctx, req)
 	if packed := reply.GetPackedChain(); packed != nil {
 		reply.PackedChain = nil
-		if reply.Chain, err = unpack(packed); err != nil {
+		reply.Chain, err = unpack(packed)
+		if err != nil {
 			return nil, err
 		}
 	}

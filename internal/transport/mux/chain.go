@@ -25,30 +25,41 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 		spec         api.LayerSpec
 		id, sum, end int // in the text, where the key ends in the ID and the checksum follows
 	}
-	slots, buffer := make([]slot, n), make([]byte, 0, n*128)
+	slots := make([]slot, n)
+	buffer := make([]byte, 0, n*128)
 	var serial uint64
 	for i := range slots {
 		serial += uint64(p.Serials[i])
 		id := ids.Layer{Shard: ids.Shard(p.Shards[i]), Serial: serial}
 		buffer = ids.Repository(p.Repository).AppendPrefix(buffer, id.Shard, id.HashPrefix())
 		slots[i].id, buffer = len(buffer), id.Append(buffer)
-		slots[i].sum, buffer = len(buffer), hex.AppendEncode(buffer, p.Sha256S[i*sha256.Size:][:sha256.Size])
+		slots[i].sum = len(buffer)
+		buffer = hex.AppendEncode(buffer, p.Sha256S[i*sha256.Size:][:sha256.Size])
 		slots[i].end = len(buffer)
 	}
-	chain, text := make([]*api.Layer, n), string(buffer)
-	start, parent := 0, ""
+	chain := make([]*api.Layer, n)
+	text := string(buffer)
+	start := 0
+	parent := ""
 	for i := range slots {
 		s := &slots[i]
 		if int(p.Kinds[i]) >= len(p.KindNames) {
 			return nil, errBadChain
 		}
-		s.spec.Kind, s.spec.Size, s.spec.Sha256 = p.KindNames[p.Kinds[i]], p.Sizes[i], text[s.sum:s.end]
+		s.spec.Kind = p.KindNames[p.Kinds[i]]
+		s.spec.Size = p.Sizes[i]
+		s.spec.Sha256 = text[s.sum:s.end]
 		if len(p.PartSizes) > 0 {
 			s.spec.PartSize = p.PartSizes[i]
 		}
-		s.layer.Id, s.layer.Parent, s.layer.Key = text[s.id:s.sum], parent, text[start:s.sum]
-		s.layer.Spec, s.layer.State = &s.spec, api.LayerState_LAYER_STATE_SEALED
-		chain[i], start, parent = &s.layer, s.end, s.layer.Id
+		s.layer.Id = text[s.id:s.sum]
+		s.layer.Parent = parent
+		s.layer.Key = text[start:s.sum]
+		s.layer.Spec = &s.spec
+		s.layer.State = api.LayerState_LAYER_STATE_SEALED
+		chain[i] = &s.layer
+		start = s.end
+		parent = s.layer.Id
 	}
 	return chain, nil
 }

@@ -153,7 +153,8 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	if f.kind > failedElsewhere || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
 		return errGarbled
 	}
-	leader, body := payload[2:2+int(be.Uint16(payload))], payload[2+int(be.Uint16(payload)):]
+	leader := payload[2 : 2+int(be.Uint16(payload))]
+	body := payload[2+int(be.Uint16(payload)):]
 	if listener, ok := ctx.(Listener); ok && len(leader) > 0 {
 		listener.RelayedTo(string(leader))
 	}
@@ -215,7 +216,8 @@ func (c *Client) connect() error {
 	}
 	conn, ok := resp.Body.(io.ReadWriteCloser)
 	if !ok || resp.StatusCode != http.StatusSwitchingProtocols {
-		if resp.Body.Close(); resp.StatusCode >= http.StatusInternalServerError {
+		resp.Body.Close()
+		if resp.StatusCode >= http.StatusInternalServerError {
 			return errors.New(resp.Status)
 		}
 		return errRefused
@@ -234,7 +236,8 @@ func (c *Client) use(t *mux) error {
 		return t.err
 	}
 	c.mu.Lock()
-	if c.current.Store(t); c.closed {
+	c.current.Store(t)
+	if c.closed {
 		t.end(errClosed)
 	}
 	c.stopWaiting()

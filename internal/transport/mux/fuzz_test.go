@@ -46,7 +46,8 @@ func FuzzReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		tr := &mux{line: playback(stream), waiting: map[uint32]chan frame{}}
 		number, answer := tr.expect()
-		if tr.end(tr.deliver()); len(answer) == 0 {
+		tr.end(tr.deliver())
+		if len(answer) == 0 {
 			return
 		}
 		got := <-answer

@@ -64,7 +64,8 @@ func (n *node) wrap(ctx context.Context, _ string, _ http.Header, call func(cont
 
 // newNode answers upgrades with accept, or properly if that is nil.
 func newNode(t *testing.T, accept http.HandlerFunc) *node {
-	n, mux := &node{Services: NewClient("", nil)}, http.NewServeMux()
+	n := &node{Services: NewClient("", nil)}
+	mux := http.NewServeMux()
 	if accept == nil {
 		accept = NewHandler(n, n.wrap).ServeHTTP
 	}
@@ -196,7 +197,8 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	n := newNode(t, nil)
 	c := n.connected(t)
 	for _, holder := range []string{"refuse", "elsewhere", "fail"} {
-		req, ctx := &api.PinRequest{Holder: holder, Token: "a: b"}, &listener{Context: t.Context()}
+		req := &api.PinRequest{Holder: holder, Token: "a: b"}
+		ctx := &listener{Context: t.Context()}
 		_, got := c.Pin(ctx, req)
 		_, want := c.RepositoryServiceClient.Pin(t.Context(), req)
 		if api.ReasonOf(got) != api.ReasonOf(want) || api.IsElsewhere(got) != api.IsElsewhere(want) || !strings.HasSuffix(got.Error(), ": a: b") || ctx.leader != "http://leader" {
@@ -249,7 +251,8 @@ func TestACallEndsOnBothSides(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode(t, nil)
-			c, result := n.connected(t), make(chan error)
+			c := n.connected(t)
+			result := make(chan error)
 			mux := c.current.Load()
 			ctx, giveUp := context.WithCancel(t.Context())
 			defer giveUp()
@@ -346,7 +349,8 @@ func TestCallsGoThePlainWayWithoutATrunk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newNode(t, accept)
-			c, began := n.client(t), time.Now()
+			c := n.client(t)
+			began := time.Now()
 			for range 200 {
 				if err := ask(t.Context(), c, "", "x"); err != nil {
 					t.Fatal(err)

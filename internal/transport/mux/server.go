@@ -334,10 +334,12 @@ func (s *session) reply(call uint32, leader string, reply proto.Message, err err
 			return mustFlush
 		}
 	}
-	kind, message := failed, string(api.Unavailable)+": "+err.Error()
+	kind := failed
+	message := string(api.Unavailable) + ": " + err.Error()
 	if _, stated := api.StatedReason(err); stated {
 		ce, _ := errors.AsType[*connect.Error](err)
-		if message = ce.Message(); api.IsElsewhere(err) {
+		message = ce.Message()
+		if api.IsElsewhere(err) {
 			kind = failedElsewhere
 		}
 	}

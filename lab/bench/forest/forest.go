@@ -124,7 +124,8 @@ func (f *Forest) layer(tree, place int) Layer {
 
 // ID returns the ID of a snapshot.
 func (f *Forest) ID(snapshot int) ids.Snapshot {
-	tree, c := snapshot/TreeSnapshots, snapshot%TreeSnapshots
+	tree := snapshot / TreeSnapshots
+	c := snapshot % TreeSnapshots
 	if tree < len(f.Real) {
 		return f.Real[tree].Snapshots[c]
 	}
@@ -133,7 +134,8 @@ func (f *Forest) ID(snapshot int) ids.Snapshot {
 
 // Chain returns the chain of a snapshot, root first.
 func (f *Forest) Chain(snapshot int) []Layer {
-	tree, c := snapshot/TreeSnapshots, snapshot%TreeSnapshots
+	tree := snapshot / TreeSnapshots
+	c := snapshot % TreeSnapshots
 	shape := f.Shape(tree)
 	depth := shape[c].Depth
 	if f.UnderRoot(tree) {
@@ -157,7 +159,8 @@ func (f *Forest) Templates() int { return min(len(f.Real), maxTemplates) }
 // most popular. Its depth follows from its rank and not from the seed, because
 // a few templates take most of the pins, and runs must be comparable.
 func (f *Forest) Template(rank int) int {
-	want, best := 1+(19+23*rank)%39, 0
+	want := 1 + (19+23*rank)%39
+	best := 0
 	shape := f.Shape(rank)
 	distance := func(c int) int { return max(shape[c].Depth-want, want-shape[c].Depth) }
 	for c := range shape {

@@ -52,14 +52,16 @@ func TestChainsAreWhatTheBatchesLoad(t *testing.T) {
 		for i, entry := range request.Layers {
 			var above []Layer
 			if entry.Back > 0 {
-				above, referenced[i-int(entry.Back)] = rows[i-int(entry.Back)], true
+				above = rows[i-int(entry.Back)]
+				referenced[i-int(entry.Back)] = true
 			} else if request.Parent != "" {
 				above = []Layer{f.Root}
 			}
 			id := ids.Layer{Shard: ids.Shard(request.Shard), Serial: first.Serial + uint64(i)}
 			rows[i] = append(slices.Clone(above), Layer{id, entry.Size, [32]byte(entry.Sha256), true})
 			if entry.Publish {
-				chains[ids.Snapshot(id)], referenced[i] = rows[i], true
+				chains[ids.Snapshot(id)] = rows[i]
+				referenced[i] = true
 			}
 		}
 		if i := slices.Index(referenced, false); i >= 0 {
@@ -75,7 +77,8 @@ func TestChainsAreWhatTheBatchesLoad(t *testing.T) {
 
 func TestOrderVisitsEverySnapshotOnce(t *testing.T) {
 	f := loaded(50_000)
-	order, seen := f.Order(), map[int]bool{}
+	order := f.Order()
+	seen := map[int]bool{}
 	for position := range f.Snapshots() {
 		seen[order.At(position)] = true
 	}

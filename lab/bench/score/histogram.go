@@ -55,7 +55,8 @@ func (h Histogram) AtLeast(limit time.Duration) (total int64) {
 func (h Histogram) Quantile(q float64) time.Duration {
 	rank := int64(math.Ceil(q * float64(h.Count())))
 	for _, bucket := range slices.Sorted(maps.Keys(h)) {
-		if rank -= int64(h[bucket]); rank <= 0 {
+		rank -= int64(h[bucket])
+		if rank <= 0 {
 			return time.Duration(bucket) * time.Microsecond
 		}
 	}

@@ -101,7 +101,8 @@ func TestOnlyAStepThatCannotPassIsHopeless(t *testing.T) {
 }
 
 func TestAStallShowsOnItsOwnShard(t *testing.T) {
-	l, other := Timeline{}, Timeline{}
+	l := Timeline{}
+	other := Timeline{}
 	l.At(20).Pinned(0, 3*time.Millisecond)
 	l.At(21).Pinned(1, 4*time.Millisecond)
 	other.At(20).Pinned(1, time.Second)

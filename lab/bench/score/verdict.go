@@ -92,14 +92,16 @@ func (l Timeline) Judge(rate float64, s Span, collector bool) Verdict {
 func (l Timeline) Conclude(rate float64, s Span, collector bool) Verdict {
 	v := l.Judge(rate, s, collector)
 	if collector && v.ReclaimSamples == 0 {
-		v.Held, v.NotHeld = false, append(v.NotHeld, "no reclamation was seen")
+		v.Held = false
+		v.NotHeld = append(v.NotHeld, "no reclamation was seen")
 	}
 	return v
 }
 
 func (l Timeline) measure(rate float64, s Span) Verdict {
 	t := l.Sum(s)
-	n, times := t.Counts, t.Times
+	n := t.Counts
+	times := t.Times
 	v := Verdict{
 		Rate: rate, Seconds: s.Seconds(),
 		References: round(float64(n[References]) / s.Seconds()), Served: ratio(n[References], n[Offered]),

@@ -45,7 +45,8 @@ func checkLayers(got []*api.Layer, head, parent string, want []forest.Layer, sta
 		return fmt.Errorf("the answer has %d layers instead of %d", len(got), len(want))
 	}
 	for i, l := range got {
-		w, kind := want[i], forest.RealKind
+		w := want[i]
+		kind := forest.RealKind
 		if w.Filler {
 			kind = forest.FillerKind
 		}

@@ -59,7 +59,8 @@ func (l *log) trouble(at time.Time, c score.Counter, what string, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.tally(at).Counts[c]++
-	if l.noted[c]++; l.noted[c] <= maxNotes {
+	l.noted[c]++
+	if l.noted[c] <= maxNotes {
 		l.report.Notes = append(l.report.Notes, what+": "+err.Error())
 	}
 }

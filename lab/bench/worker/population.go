@@ -107,11 +107,14 @@ func (p *population) pick() (s *snapshot, why choice) {
 		return p.templates[p.zipf.Uint64()], popular
 	}
 	if len(p.lastPins) > 0 {
-		s, why, p.lastPins = p.lastPins[0], lastPin, p.lastPins[1:]
+		s = p.lastPins[0]
+		why = lastPin
+		p.lastPins = p.lastPins[1:]
 	} else if i := rand.IntN(old + len(p.fresh)); i < old {
 		return p.atTurn(p.deleted + i), spread
 	} else {
-		s, why = p.fresh[i-old], spread
+		s = p.fresh[i-old]
+		why = spread
 	}
 	s.refs++
 	s.pins++
@@ -132,7 +135,8 @@ func (p *population) unpin(s *snapshot) []*object {
 // drop takes away one reference, and those that the layers held in their turn.
 func drop(s *snapshot) (garbage []*object) {
 	for ; s != nil && s.old < 0; s = s.parent {
-		if s.refs--; s.refs > 0 {
+		s.refs--
+		if s.refs > 0 {
 			break
 		}
 		if s.watched != nil {
@@ -147,7 +151,8 @@ func drop(s *snapshot) (garbage []*object) {
 func (p *population) add(s *snapshot, doom bool) (old *snapshot) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s.refs, s.slot = 1, len(p.fresh)
+	s.refs = 1
+	s.slot = len(p.fresh)
 	p.fresh = append(p.fresh, s)
 	if s.parent != nil && s.parent.old < 0 {
 		s.parent.refs++
@@ -206,7 +211,8 @@ func (p *population) beginDelete(s *snapshot) (held bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last := p.fresh[len(p.fresh)-1]
-	p.fresh[s.slot], last.slot = last, s.slot
+	p.fresh[s.slot] = last
+	last.slot = s.slot
 	p.fresh = p.fresh[:len(p.fresh)-1]
 	s.deletion = sent
 	return s.pins > 0

@@ -56,11 +56,14 @@ func (w *worker) replayPin(p *pin) replay {
 }
 
 func (w *worker) replayAdd(host *client.Host, d *client.Draft, layers []forest.Layer, release *sharedProgress) replay {
-	request, id, head := d.Request(), d.ID(), d.Head()
+	request := d.Request()
+	id := d.ID()
+	head := d.Head()
 	return func(ctx context.Context) (wrong, err error) {
 		before := release.load()
 		answer, err := w.actingFor(host).Raw().AddLayers(ctx, request)
-		if wrong = checkHoldReplay(answer.GetHold(), id, head, before, release.load()); wrong == nil {
+		wrong = checkHoldReplay(answer.GetHold(), id, head, before, release.load())
+		if wrong == nil {
 			wrong = checkLayers(answer.Layers, head, request.Parent, layers, anyState)
 		}
 		return wrong, err

@@ -92,7 +92,8 @@ func (w *worker) shutDown(p *pin) {
 	orphan := w.snapshots.deletion(p.snapshot) != unsent
 	w.mu.Lock()
 	last := w.running[len(w.running)-1]
-	w.running[p.slot], last.slot = last, p.slot
+	w.running[p.slot] = last
+	last.slot = p.slot
 	w.running = w.running[:len(w.running)-1]
 	read := orphan || whole && w.readsOwed > 0
 	if read && whole {
@@ -153,7 +154,8 @@ func (w *worker) release(host *client.Host, id string, release func(context.Cont
 func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	sources := FreshLayers(1 + rand.IntN(2))
 	s := &snapshot{old: -1}
-	host, parent := w.hosts[rand.IntN(len(w.hosts))], ""
+	host := w.hosts[rand.IntN(len(w.hosts))]
+	parent := ""
 	var on *client.Hold
 	if p := w.buildOn(len(sources)); p != nil {
 		defer p.builders.Done()
@@ -172,7 +174,8 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	w.readsOwed += w.Workload.ReadShare
 	w.mu.Unlock()
 	var release sharedProgress
-	if s.layers, err = CheckDraft(draft); err != nil {
+	s.layers, err = CheckDraft(draft)
+	if err != nil {
 		w.violation("add on "+parent, err)
 		return
 	}
@@ -214,7 +217,8 @@ func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, publ
 		w.violation("publish of "+draft.Head(), fmt.Errorf("the answer is {%v}", published))
 		return
 	}
-	s.id, s.born = published.Id, time.Now()
+	s.id = published.Id
+	s.born = time.Now()
 	// The first layer is the last to go.
 	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0])
 	w.sometimes("a publish", w.replayPublish(host, draft.PublishRequest(), s))

@@ -96,7 +96,8 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	runCtx, endRun := context.WithCancel(ctx)
 	defer endRun()
 	w := &worker{ctx: runCtx, log: log{noted: map[score.Counter]int{}}}
-	orders, reports := gob.NewDecoder(in), gob.NewEncoder(out)
+	orders := gob.NewDecoder(in)
+	reports := gob.NewEncoder(out)
 	if err := orders.Decode(&w.Setup); err != nil {
 		return err
 	}
@@ -139,7 +140,8 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 }
 
 func (w *worker) connect() (err error) {
-	if w.buckets, err = store.OpenAll(w.Stores); err != nil {
+	w.buckets, err = store.OpenAll(w.Stores)
+	if err != nil {
 		return err
 	}
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
@@ -200,7 +202,8 @@ func (w *worker) setUp() error {
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.readsOwed += w.Workload.ReadShare; w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
+		w.readsOwed += w.Workload.ReadShare
+		if w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
 			w.readsOwed--
 			w.lasting = append(w.lasting, hold)
 		}
@@ -233,14 +236,16 @@ func (w *worker) generate(paces <-chan Pace) {
 				return
 			}
 			next = w.changePace(change, now)
-			if rate = change.Rate / float64(w.Count); rate > 0 {
+			rate = change.Rate / float64(w.Count)
+			if rate > 0 {
 				next = next.Add(gap())
 			}
 		}
 		if w.pace.Load() != nil {
 			w.log.reached(now)
 		}
-		if timer.Reset(reportEvery / 4); rate > 0 {
+		timer.Reset(reportEvery / 4)
+		if rate > 0 {
 			timer.Reset(min(time.Until(next), reportEvery/4))
 		}
 	}
@@ -259,9 +264,11 @@ func (w *worker) changePace(p *Pace, now time.Time) time.Time {
 
 func (w *worker) arrive(intended time.Time) {
 	w.log.count(intended, score.Offered)
-	do, timer := w.checkpoint, score.Add
+	do := w.checkpoint
+	timer := score.Add
 	if chance(w.Workload.PinShare) {
-		do, timer = w.restore, score.Pin
+		do = w.restore
+		timer = score.Pin
 	}
 	if runtime.NumGoroutine() >= maxGoroutines {
 		w.answered(intended, timer, "an arrival", errShed)

@@ -83,18 +83,22 @@ func seen(w *worker) *score.Tally { return w.log.take().Timeline.Sum(score.Span{
 func TestWrongChainsAreViolations(t *testing.T) {
 	other := ids.Layer{Serial: 77_777}.String()
 	for name, lie := range map[string]func(*api.PinResponse){
-		"honest":        func(*api.PinResponse) {},
-		"no root":       func(a *api.PinResponse) { a.Chain = a.Chain[1:] },
-		"reversed":      func(a *api.PinResponse) { slices.Reverse(a.Chain) },
-		"another layer": func(a *api.PinResponse) { a.Chain[0].Id, a.Chain[0].Key, a.Chain[1].Parent = other, other, other },
-		"parent":        func(a *api.PinResponse) { a.Chain[1].Parent = other },
-		"key":           func(a *api.PinResponse) { a.Chain[1].Key = other },
-		"size":          func(a *api.PinResponse) { a.Chain[1].Spec.Size++ },
-		"checksum":      func(a *api.PinResponse) { a.Chain[1].Spec.Sha256 = "ff" + a.Chain[1].Spec.Sha256[2:] },
-		"kind":          func(a *api.PinResponse) { a.Chain[1].Spec.Kind = forest.FillerKind },
-		"condemned":     func(a *api.PinResponse) { a.Chain[1].State = api.LayerState_LAYER_STATE_CONDEMNED },
-		"held layer":    func(a *api.PinResponse) { a.Hold.Layer = a.Chain[0].Id },
-		"released":      func(a *api.PinResponse) { a.Hold.Released = true },
+		"honest":   func(*api.PinResponse) {},
+		"no root":  func(a *api.PinResponse) { a.Chain = a.Chain[1:] },
+		"reversed": func(a *api.PinResponse) { slices.Reverse(a.Chain) },
+		"another layer": func(a *api.PinResponse) {
+			a.Chain[0].Id = other
+			a.Chain[0].Key = other
+			a.Chain[1].Parent = other
+		},
+		"parent":     func(a *api.PinResponse) { a.Chain[1].Parent = other },
+		"key":        func(a *api.PinResponse) { a.Chain[1].Key = other },
+		"size":       func(a *api.PinResponse) { a.Chain[1].Spec.Size++ },
+		"checksum":   func(a *api.PinResponse) { a.Chain[1].Spec.Sha256 = "ff" + a.Chain[1].Spec.Sha256[2:] },
+		"kind":       func(a *api.PinResponse) { a.Chain[1].Spec.Kind = forest.FillerKind },
+		"condemned":  func(a *api.PinResponse) { a.Chain[1].State = api.LayerState_LAYER_STATE_CONDEMNED },
+		"held layer": func(a *api.PinResponse) { a.Hold.Layer = a.Chain[0].Id },
+		"released":   func(a *api.PinResponse) { a.Hold.Released = true },
 	} {
 		w := against(t, func(_ *worker, a *api.PinResponse) error { lie(a); return nil })
 		w.restore(t.Context(), time.Now())
@@ -134,7 +138,10 @@ func TestLatencyRunsFromTheIntendedTime(t *testing.T) {
 }
 
 func TestReplaysMustRepeatTheFirstAnswer(t *testing.T) {
-	released := func(a *api.PinResponse) { a.Hold.Released, a.Chain = true, nil }
+	released := func(a *api.PinResponse) {
+		a.Hold.Released = true
+		a.Chain = nil
+	}
 	for name, c := range map[string]struct {
 		release progress
 		again   func(*api.PinResponse)

@@ -47,7 +47,8 @@ func (s story) move(name string, second float64) {
 // again repeats an event at another time, and returns the copy.
 func (s story) again(name string, second float64) *h.Event {
 	e := *s[name]
-	e.Things, e.Layers = slices.Clone(e.Things), slices.Clone(e.Layers)
+	e.Things = slices.Clone(e.Things)
+	e.Layers = slices.Clone(e.Layers)
 	name = fmt.Sprint(name, second)
 	s.at(second, name, e)
 	return s[name]
@@ -55,7 +56,10 @@ func (s story) again(name string, second float64) *h.Event {
 
 // refuse turns an event into a refusal.
 func refuse(e *h.Event, reason string) *h.Event {
-	e.Result, e.Things, e.Layers, e.Chain = reason, nil, nil, ""
+	e.Result = reason
+	e.Things = nil
+	e.Layers = nil
+	e.Chain = ""
 	return e
 }
 
@@ -144,10 +148,14 @@ func (s story) judge(t *testing.T) []Violation {
 }
 
 var allowed = map[string]func(story){
-	"the plain story":                      func(story) {},
-	"a pin that beats the sweep":           func(s story) { s.pinAt(45) },
-	"a pin that loses to the sweep":        func(s story) { s.refusedPinAt(45, layerCondemned) },
-	"a retry after the release":            func(s story) { e := s.again("pin", 60); e.Things[0].Gone, e.Chain = true, "" },
+	"the plain story":               func(story) {},
+	"a pin that beats the sweep":    func(s story) { s.pinAt(45) },
+	"a pin that loses to the sweep": func(s story) { s.refusedPinAt(45, layerCondemned) },
+	"a retry after the release": func(s story) {
+		e := s.again("pin", 60)
+		e.Things[0].Gone = true
+		e.Chain = ""
+	},
 	"a token that expires after its hold":  func(s story) { refuse(s.again("pin", 65), tokenExpired) },
 	"a release whose reply is lost":        func(s story) { s["release"].Result = h.Unavailable },
 	"a fence in place of the release":      func(s story) { delete(s, "release"); s.move("fence", 40) },
@@ -194,10 +202,13 @@ var forbidden = map[Rule]map[string]func(story){
 	Held: {
 		"a held layer is swept":               func(s story) { s.move("sweep leaf", 38) },
 		"its DELETE is sent, though it fails": func(s story) { s.again("sweep leaf", 38).Confirmed = nil },
-		"an ancestor of a hold is missing":    func(s story) { s["read"].Layer, s["read"].Result = "root", h.Missing },
-		"a held layer is called condemned":    func(s story) { s.refusedPinAt(37, layerCondemned) },
-		"a hold ends by age":                  func(s story) { delete(s, "release") },
-		"a pin succeeds on a swept layer":     func(s story) { s.pinAt(55) },
+		"an ancestor of a hold is missing": func(s story) {
+			s["read"].Layer = "root"
+			s["read"].Result = h.Missing
+		},
+		"a held layer is called condemned": func(s story) { s.refusedPinAt(37, layerCondemned) },
+		"a hold ends by age":               func(s story) { delete(s, "release") },
+		"a pin succeeds on a swept layer":  func(s story) { s.pinAt(55) },
 	},
 	Protected: {
 		"a condemned layer lives again": func(s story) {
@@ -223,8 +234,11 @@ var forbidden = map[Rule]map[string]func(story){
 			s["holds"].Things = append(s["holds"].Things, h.Thing{ID: "second", Token: token(3), Owner: "holder", Layer: "leaf"})
 		},
 		"a refused pin made a hold": func(s story) { refuse(s["pin"], holderFenced) },
-		"a pin holds another layer": func(s story) { s["pin"].Snapshot, s["pin"].Layer = "", "root" },
-		"a boot gets two holders":   func(s story) { s.again("register", 3).Things[0].ID = "second" },
+		"a pin holds another layer": func(s story) {
+			s["pin"].Snapshot = ""
+			s["pin"].Layer = "root"
+		},
+		"a boot gets two holders": func(s story) { s.again("register", 3).Things[0].ID = "second" },
 		"an expired token is answered": func(s story) {
 			refuse(s.again("publish", 65), tokenExpired)
 			s.again("publish", 67).Things[0].Gone = true

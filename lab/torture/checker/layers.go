@@ -128,8 +128,10 @@ func (c *checker) makeLayers(e *history.Event) string {
 
 // sawLayer takes a description of a layer.
 func (c *checker) sawLayer(got history.Layer, e *history.Event) {
-	l, state := c.layer(got.ID), got.State
-	if got.State = history.Sealed; got != l.Layer {
+	l := c.layer(got.ID)
+	state := got.State
+	got.State = history.Sealed
+	if got != l.Layer {
 		c.fail(WholeChain, "layer %s is %+v, but %s at %s described it as %+v", id(l.ID), l.Layer, e.Op, e.End, got)
 	}
 	switch state {
@@ -253,9 +255,11 @@ func (c *checker) finishLayers() {
 		}
 	}
 	for _, l := range c.made {
-		l.chainPutSent, l.chainPut = l.putSent, l.put
+		l.chainPutSent = l.putSent
+		l.chainPut = l.put
 		if p := l.parent; p != nil {
-			l.chainPutSent, l.chainPut = max(l.putSent, p.chainPutSent), max(l.put, p.chainPut)
+			l.chainPutSent = max(l.putSent, p.chainPutSent)
+			l.chainPut = max(l.put, p.chainPut)
 			if shardOf(l.ID) != shardOf(p.ID) {
 				c.Linked++
 			}

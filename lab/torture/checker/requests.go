@@ -90,7 +90,8 @@ func (c *checker) addOutcome(r *request, e *history.Event) {
 	answer := summarize(e)
 	first := r.answer == ""
 	if first {
-		r.answer, r.outcome.result = answer, e.Result
+		r.answer = answer
+		r.outcome.result = e.Result
 	} else if answer != r.answer {
 		c.fail(SameAnswer, "%s %s was answered %q, and at %s %q", e.Op, id(e.Token), r.answer, e.End, answer)
 		return
@@ -177,10 +178,13 @@ func (c *checker) finishGrant(r *request) {
 
 // disagreement says how a hold or snapshot differs from what the request asked for.
 func (c *checker) disagreement(r *request, t *thing) string {
-	kind, owner, layer := holdKind, r.holder, r.layer
+	kind := holdKind
+	owner := r.holder
+	layer := r.layer
 	switch {
 	case r.outcome.op == history.Publish:
-		kind, owner = snapshotKind, r.namespace
+		kind = snapshotKind
+		owner = r.namespace
 	case r.outcome.op == history.AddLayers && r.leaf == "":
 		layer = t.Layer // only a listing has shown it
 	case r.outcome.op == history.AddLayers:

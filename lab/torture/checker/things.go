@@ -77,7 +77,8 @@ func (c *checker) addRegistration(e *history.Event) {
 		c.unexpected(e, e.Name)
 		return
 	}
-	boot, holder := [2]string{e.Name, e.Boot}, e.Things[0].ID
+	boot := [2]string{e.Name, e.Boot}
+	holder := e.Things[0].ID
 	if earlier, ok := c.boots[boot]; ok && earlier != holder {
 		c.fail(SameAnswer, "host %s, boot %s, was registered as %s and as %s", e.Name, e.Boot, id(earlier), id(holder))
 	}

@@ -93,7 +93,8 @@ func (f *fault) takeImage(n *process) {
 		return
 	}
 	f.check(errors.Join(os.MkdirAll(n.Dir, 0o700), os.CopyFS(image, os.DirFS(n.Dir))))
-	if n.images = append(n.images, image); len(n.images) > 3 {
+	n.images = append(n.images, image)
+	if len(n.images) > 3 {
 		f.check(os.RemoveAll(n.images[1]))
 		n.images = slices.Delete(n.images, 1, 2)
 	}
@@ -163,7 +164,9 @@ func (f *fault) amnesia() {
 		return
 	}
 	majority := min(len(nodes), f.Replicas)/2 + 1
-	forgetful, witnesses, behind := nodes[:count], nodes[count:majority], nodes[majority:]
+	forgetful := nodes[:count]
+	witnesses := nodes[count:majority]
+	behind := nodes[majority:]
 	reconnect := f.separate(names(nodes[:majority]), names(behind))
 	f.wait(1500*time.Millisecond, 3*time.Second)
 	f.crash(nodes[:majority]...)
@@ -216,15 +219,18 @@ func (f *fault) flipBits(n *process) {
 	}
 	for range 1 + f.IntN(4) {
 		// Of two files take the larger, since most files are tiny and most bytes are not in them.
-		file, other := files[f.IntN(len(files))], files[f.IntN(len(files))]
+		file := files[f.IntN(len(files))]
+		other := files[f.IntN(len(files))]
 		if other.info.Size() > file.info.Size() {
 			file = other
 		}
 		data, err := os.ReadFile(file.path)
-		if f.check(err); err != nil {
+		f.check(err)
+		if err != nil {
 			return
 		}
-		at, bit := f.IntN(len(data)), f.IntN(8)
+		at := f.IntN(len(data))
+		bit := f.IntN(8)
 		data[at] ^= 1 << bit
 		f.check(os.WriteFile(file.path, data, 0o600))
 		f.say("flip bit %d of byte %d of %d in %s%s", bit, at, len(data), n.Name, file.path[len(n.Dir):])
@@ -245,7 +251,8 @@ func (f *fault) loseNode() {
 	if count == 0 || f.lost == f.founders-1 || !f.claim(nodes...) {
 		return
 	}
-	victim, others := nodes[0], nodes[1:]
+	victim := nodes[0]
+	others := nodes[1:]
 	defer f.release(others...)
 	// A replica that is still in the start gate counts as one that restarts.
 	if !f.awaitRecovered(f.ctx) {

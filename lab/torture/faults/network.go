@@ -12,7 +12,8 @@ import (
 func (f *fault) sides() (a, b []string) {
 	nodes := names(f.shuffled())
 	size := 1 + f.IntN(max(1, len(nodes)/2))
-	a, b = nodes[:size:size], nodes[size:]
+	a = nodes[:size:size]
+	b = nodes[size:]
 	if len(b) > 1 && f.IntN(4) == 0 {
 		b = b[1:]
 	}
@@ -29,7 +30,8 @@ func (f *fault) cut(from, to []string, reset bool) (end func()) {
 
 func (f *fault) separate(a, b []string) (end func()) {
 	reset := f.IntN(3) == 0
-	there, back := f.cut(a, b, reset), f.cut(b, a, reset)
+	there := f.cut(a, b, reset)
+	back := f.cut(b, a, reset)
 	return func() {
 		there()
 		back()

@@ -53,7 +53,8 @@ func (p *process) supervise(record *history.Recorder) error {
 	for _, crash := range p.Crashes()[p.exits:] {
 		e := history.Event{Op: history.Exit, Start: record.Now(), Name: p.Name, Result: history.Failed, Detail: crash.Error()}
 		if p.excuses > 0 {
-			p.excuses, e.Result = p.excuses-1, "after damage"
+			p.excuses = p.excuses - 1
+			e.Result = "after damage"
 		}
 		p.exits++
 		record.Add(e)
@@ -262,7 +263,8 @@ func (f *fault) join() {
 // addNode returns the new node, claimed, or nothing if it could not be started.
 func (f *fault) addNode(join ...string) []*process {
 	p, err := f.cluster.AddNode(join...)
-	if f.check(err); err != nil {
+	f.check(err)
+	if err != nil {
 		return nil
 	}
 	f.say("%s joins", p.Name)

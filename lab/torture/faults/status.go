@@ -63,7 +63,8 @@ func (in *Injector) whyRecovering(ctx context.Context) string {
 	if len(in.databases) > 0 {
 		return in.unready(ctx)
 	}
-	nodes, reports := in.live(), map[string]report{}
+	nodes := in.live()
+	reports := map[string]report{}
 	for _, n := range nodes {
 		var r report
 		text, err := in.ask(ctx, n)

@@ -44,7 +44,8 @@ func scheme(c *tls.Config) string {
 // so they end TLS, and go on with the credential of the caller's role.
 func (n *Network) Secure(node, client *certs.Credential) {
 	n.asNode, n.asClient, n.serverTLS = newLeg(node.ClientTLS()), newLeg(client.ClientTLS()), node.ServerTLS()
-	n.serverTLS.ClientAuth, n.serverTLS.NextProtos = tls.RequireAndVerifyClientCert, []string{"h2", "http/1.1"}
+	n.serverTLS.ClientAuth = tls.RequireAndVerifyClientCert
+	n.serverTLS.NextProtos = []string{"h2", "http/1.1"}
 }
 
 func (n *Network) legFrom(party string) *leg {

@@ -101,7 +101,8 @@ func (n *Network) pump(dst io.Writer, src io.Reader, from, to string) {
 		bytes []byte
 		due   time.Time
 	}
-	chunks, done := make(chan chunk, 256), make(chan struct{})
+	chunks := make(chan chunk, 256)
+	done := make(chan struct{})
 	defer close(done)
 	go func() {
 		defer close(chunks)

@@ -141,7 +141,8 @@ func (n *Network) change(do func()) {
 // Heal ends every fault for good, and delivers what is still held back.
 func (n *Network) Heal() {
 	n.change(func() {
-		n.cuts, n.noises = nil, nil
+		n.cuts = nil
+		n.noises = nil
 		select {
 		case <-n.healed:
 		default:
@@ -188,11 +189,13 @@ func (n *Network) befalls(m Mishap, parties ...string) (time.Duration, bool) {
 // pass waits while a cut is in the way, and reports whether the message gets through.
 func (n *Network) pass(ctx context.Context, from, to string) bool {
 	for {
-		cut, reset := false, false
+		cut := false
+		reset := false
 		n.mu.Lock()
 		for _, c := range n.cuts {
 			if slices.Contains(c.From, from) && slices.Contains(c.To, to) {
-				cut, reset = true, reset || c.Reset
+				cut = true
+				reset = reset || c.Reset
 			}
 		}
 		changed := n.changed
@@ -252,7 +255,10 @@ func (n *Network) serve(name string, secure *tls.Config, handler http.Handler) (
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
-	n.change(func() { n.names[url], n.servers = name, append(n.servers, server) })
+	n.change(func() {
+		n.names[url] = name
+		n.servers = append(n.servers, server)
+	})
 	go server.Serve(listener)
 	return url, nil
 }
@@ -276,14 +282,18 @@ func (l *leg) receive(r *http.Request, backend string) message {
 		hangUp()
 	}
 	out := r.Clone(context.Background()) // keeps Host, which the store's signatures cover
-	out.URL.Scheme, out.URL.Host, out.RequestURI, out.TransferEncoding = scheme(l.tls), backend, "", nil
+	out.URL.Scheme = scheme(l.tls)
+	out.URL.Host = backend
+	out.RequestURI = ""
+	out.TransferEncoding = nil
 	return message{out, body, l}
 }
 
 // send returns nil if no whole reply came.
 func (n *Network) send(ctx context.Context, m message) *reply {
 	r := m.Clone(ctx)
-	r.Body, r.ContentLength = http.NoBody, int64(len(m.body))
+	r.Body = http.NoBody
+	r.ContentLength = int64(len(m.body))
 	if len(m.body) > 0 {
 		r.Body = io.NopCloser(bytes.NewReader(m.body))
 	}

@@ -46,7 +46,8 @@ func newNetwork(t *testing.T) *Network {
 }
 
 func TestCallsSuffer(t *testing.T) {
-	a, b := []string{"a"}, []string{"b"}
+	a := []string{"a"}
+	b := []string{"b"}
 	for name, c := range map[string]struct {
 		cut   Cut
 		noise Noise
@@ -164,7 +165,9 @@ func TestACutStallsAStreamUntilItEnds(t *testing.T) {
 }
 
 func TestTheStoreMisbehaves(t *testing.T) {
-	account, n, ctx := localtest.Bucket(t), newNetwork(t), t.Context()
+	account := localtest.Bucket(t)
+	n := newNetwork(t)
+	ctx := t.Context()
 	url := must(n.FrontStore("store", strings.TrimPrefix(account.URL, "http://"), func() config.Store { return account }))
 	s3 := must(minio.NewCore(strings.TrimPrefix(url, "http://"), &minio.Options{
 		Creds: credentials.NewStaticV4(account.AccessKey, account.SecretKey, ""), Region: "us-east-1", MaxRetries: 1}))

@@ -45,7 +45,8 @@ func (n *Network) FrontStore(name, address string, account func() config.Store) 
 }
 
 func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	m, query := s.toStore.receive(r, s.address), r.URL.Query()
+	m := s.toStore.receive(r, s.address)
+	query := r.URL.Query()
 	_, key, _ := strings.Cut(r.URL.Path[1:], "/")
 	var answer *reply
 	switch {
@@ -150,7 +151,8 @@ func (s store) delete(ctx context.Context, m message, b batch) (answer *reply) {
 	default:
 		answer = s.write(ctx, m, LateDelete, LoseDeleteReply)
 	}
-	if e.Confirmed = confirmed(answer, m, b, e.Keys); len(e.Confirmed) == len(e.Keys) {
+	e.Confirmed = confirmed(answer, m, b, e.Keys)
+	if len(e.Confirmed) == len(e.Keys) {
 		e.Result = history.OK
 	} else if len(e.Confirmed) > 0 {
 		e.Result = "partly"
@@ -227,8 +229,10 @@ func confirmed(answer *reply, m message, b batch, keys []string) []string {
 
 // sign makes a changed request valid again.
 func (s store) sign(m message) message {
-	account, r := s.account(), m.Clone(context.Background())
-	sha, sum := sha256.Sum256(m.body), md5.Sum(m.body)
+	account := s.account()
+	r := m.Clone(context.Background())
+	sha := sha256.Sum256(m.body)
+	sum := md5.Sum(m.body)
 	r.Header = http.Header{"X-Amz-Content-Sha256": {hex.EncodeToString(sha[:])}}
 	if len(m.body) > 0 {
 		r.Header.Set("Content-Md5", base64.StdEncoding.EncodeToString(sum[:]))

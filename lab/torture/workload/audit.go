@@ -19,10 +19,12 @@ import (
 // before ctx ended. A root lives on its holder's home shard, so it registers
 // hosts until it has been to all.
 func (w *Workload) Reach(ctx context.Context, shards int) bool {
-	s, anchors := w.Session(ctx, nil), make([]*Layer, shards)
+	s := w.Session(ctx, nil)
+	anchors := make([]*Layer, shards)
 	copy(anchors, w.anchored())
 	for slices.Contains(anchors, nil) && ctx.Err() == nil {
-		if s.host = s.Register(w.operatorName(), fmt.Sprint("boot", w.streams.Add(1))); s.host == nil {
+		s.host = s.Register(w.operatorName(), fmt.Sprint("boot", w.streams.Add(1)))
+		if s.host == nil {
 			return false
 		}
 		if snapshot, ok := s.Build(nil, 1); ok {

@@ -158,10 +158,13 @@ func (a Answer) untimely() bool {
 func (c *client) attempt(ctx context.Context, request history.Event) Answer {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	n, a := c.pick(), Answer{Event: request}
+	n := c.pick()
+	a := Answer{Event: request}
 	a.Node, a.Start, a.Result = n.url, c.record.Now(), history.OK
 	if err := a.send(ctx, n.stubs[rand.N(len(n.stubs))]); err != nil {
-		a.Result, a.Detail, a.Things = string(api.ReasonOf(err)), fmt.Sprintf("%.200s", err), nil
+		a.Result = string(api.ReasonOf(err))
+		a.Detail = fmt.Sprintf("%.200s", err)
+		a.Things = nil
 		_, a.Stated = api.StatedReason(err)
 	}
 	a.End = c.record.Now()

@@ -60,7 +60,8 @@ func (w *Workload) transfer(ctx context.Context, method string, t *api.Transfer,
 		return 0, nil
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, nil
 	}
 	return response.StatusCode, body
@@ -170,7 +171,8 @@ func (w *Workload) Read(ctx context.Context, head *Layer, grant Answer) string {
 			continue
 		}
 		e := walk
-		e.Layer, e.Result = l.ID, history.Unavailable
+		e.Layer = l.ID
+		e.Result = history.Unavailable
 		persist(ctx, func() bool {
 			e.Start = w.record.Now()
 			e.Result, e.Detail = w.get(ctx, l, grant)

@@ -31,7 +31,8 @@ var scenes = []struct {
 func (s *Session) playAny() {
 	draw := s.IntN(1000)
 	for _, scene := range scenes {
-		if draw -= scene.share; draw < 0 {
+		draw -= scene.share
+		if draw < 0 {
 			scene.play(s)
 			return
 		}
@@ -148,7 +149,9 @@ func (s *Session) abandon() {
 		return
 	}
 	gap := s.IntN(count)
-	missing, transfer, data := d.layers[gap], d.transfers[d.layers[gap].ID], d.data[gap]
+	missing := d.layers[gap]
+	transfer := d.transfers[d.layers[gap].ID]
+	data := d.data[gap]
 	s.fill(d, gap)
 	s.fill(draft{d.Hold, d.layers[gap+1:], d.data[gap+1:]}, count-gap-1)
 	if wrong := slices.Clone(data); len(wrong) > 0 {

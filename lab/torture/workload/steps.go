@@ -56,7 +56,8 @@ func (s *Session) retryLater(request history.Event, answered bool) {
 	case history.AddLayers:
 		request.Specs = append(slices.Clone(request.Specs[1:]), history.Spec{Kind: "other", SHA256: checksum(nil)})
 	case history.Pin:
-		if request.Holder = s.operator.Holder; a.Holder == request.Holder {
+		request.Holder = s.operator.Holder
+		if a.Holder == request.Holder {
 			return
 		}
 	}
@@ -136,7 +137,8 @@ func (s *Session) add(parent *Layer, count int) (d draft, ok bool) {
 		request.Specs = append(request.Specs, describe(kind, data))
 		d.data = append(d.data, data)
 	}
-	if d.Hold, ok = s.grant(request); !ok || d.Head.depth < count {
+	d.Hold, ok = s.grant(request)
+	if !ok || d.Head.depth < count {
 		return d, false
 	}
 	d.layers = d.Head.Chain()[d.Head.depth-count:]

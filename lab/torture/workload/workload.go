@@ -138,7 +138,8 @@ func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, e
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("no node told its topology (%v): %w", err, ctx.Err())
 	}
-	o.Setting.Began, o.Setting.Repository = record.Began(), w.repository
+	o.Setting.Began = record.Began()
+	o.Setting.Repository = w.repository
 	record.Add(history.Event{Op: history.Begin, Setting: &o.Setting})
 	if err := w.anchor(ctx, shards); err != nil {
 		return nil, err
@@ -166,7 +167,8 @@ func (w *Workload) Start(ctx context.Context, rate float64) {
 		w.work.Go(func() { w.Session(ctx, w.operator).keepTemplate(i) })
 	}
 	w.work.Go(func() {
-		arrivals, slots := w.Session(ctx, nil), make(chan struct{}, maxSessions)
+		arrivals := w.Session(ctx, nil)
+		slots := make(chan struct{}, maxSessions)
 		for due := time.Now(); arrivals.pause(time.Until(due)); due = due.Add(time.Duration(arrivals.ExpFloat64() / rate * 1e9)) {
 			w.mu.Lock()
 			host := w.hosts[arrivals.IntN(hostCount)]

@@ -194,7 +194,8 @@ func (v View) replica(shard ids.Shard, id uint64, url string) Replica {
 func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 	for at, node := range v.Nodes {
 		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Forced(r.Term) >= v.Members[shard].Forced {
-			url, term = at, r.Term
+			url = at
+			term = r.Term
 		}
 	}
 	return url, term
@@ -222,7 +223,8 @@ func (v View) Leading() map[ids.Shard]string {
 func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int, unsure bool) {
 	for _, node := range v.Nodes {
 		if node.Silent < replaceAfter {
-			replicas, unsure = max(replicas, node.Replicas), unsure || node.Replicas == 0
+			replicas = max(replicas, node.Replicas)
+			unsure = unsure || node.Replicas == 0
 		}
 	}
 	return replicas, unsure
@@ -233,7 +235,8 @@ func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int, unsure b
 func (v View) Wanted() (shards, replicas int) {
 	for _, node := range v.Nodes {
 		if node.Live {
-			shards, replicas = max(shards, node.Shards), max(replicas, node.Replicas)
+			shards = max(shards, node.Shards)
+			replicas = max(replicas, node.Replicas)
 		}
 	}
 	return shards, replicas

@@ -48,7 +48,10 @@ func TestMuster(t *testing.T) {
 		{"an empty disk counts as an answer", Replica{}, asked, "{3 {2 50}}"},
 		{"a removed replica's log does not count", with(best, func(r *Replica) { r.ID = 104 }), asked, "{8 {2 50}}"},
 		{"nor does a damaged one's", with(best, func(r *Replica) { r.State = Damaged }), asked, "{8 {2 50}}"},
-		{"unless it knows of a loss", with(best, func(r *Replica) { r.State, r.Commit = Damaged, 51 }), asked, "entry 51 was committed"},
+		{"unless it knows of a loss", with(best, func(r *Replica) {
+			r.State = Damaged
+			r.Commit = 51
+		}), asked, "entry 51 was committed"},
 		{"a disk that is being read is no answer", Replica{State: Opening}, asked, "waiting for c"},
 		{"nor is one from before the stop", best, asked.Add(1), "waiting for a and b and c"},
 		{"a promotion in flight adds a voter", with(best, func(r *Replica) { r.Promoting = "d" }), asked, "waiting for d"},
@@ -119,7 +122,8 @@ func (f *fleet) carryOut(t *testing.T) (added int) {
 			case Remove:
 				delete(next.Voters, c.ID)
 			}
-			if f.set(shard, next); added > 1000 || len(next.Voters) < min(f.replicas, 3) {
+			f.set(shard, next)
+			if added > 1000 || len(next.Voters) < min(f.replicas, 3) {
 				t.Fatalf("after %d additions, shard %d has %+v", added, shard, next)
 			}
 		}
@@ -161,7 +165,8 @@ func (f *fleet) seat(leaders map[ids.Shard]string) loads {
 	for shard, members := range f.Members {
 		f.set(shard, members)
 		r := f.Nodes[leaders[shard]].Hosted[shard]
-		r.Leads, r.Term = true, 1
+		r.Leads = true
+		r.Term = 1
 		f.Nodes[leaders[shard]].Hosted[shard] = r
 		load[leaders[shard]]++
 	}
@@ -221,7 +226,8 @@ func TestNoLeaderMovesForBalanceDuringARebuild(t *testing.T) {
 		v := shardOn("a b c", map[string]Replica{
 			"a": {State: Running, Ready: true, Leads: true, Term: 1}, "b": {State: Running, Ready: true}, "c": {State: Running, Ready: ready},
 		})
-		v.Members[1], v.Nodes["a"].Hosted[1] = BootstrapConfig([]string{"a"}), Replica{ID: 1, Ready: true, Leads: true, Term: 1}
+		v.Members[1] = BootstrapConfig([]string{"a"})
+		v.Nodes["a"].Hosted[1] = Replica{ID: 1, Ready: true, Leads: true, Term: 1}
 		if got := v.Leaders()[0]; got != want {
 			t.Errorf("with c ready: %v, %s is to lead", ready, got)
 		}

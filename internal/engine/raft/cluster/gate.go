@@ -98,7 +98,8 @@ func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Re
 	voters := v.Members[shard].Voters
 	for _, id := range sortedKeys(voters) {
 		if r := v.replica(shard, id, voters[id]); r.State != Damaged && fit(r) && best.Log.Before(r.Log) {
-			url, best = voters[id], r
+			url = voters[id]
+			best = r
 		}
 	}
 	return url, best

@@ -261,7 +261,8 @@ func (s seating) chain(busy string) (chain []handover) {
 				if _, seen := via[url]; seen || url == busy || !s.mayRelieve(url, busy) {
 					continue
 				}
-				via[url], queue = shard, append(queue, url)
+				via[url] = shard
+				queue = append(queue, url)
 				if s.load[url]+s.weight[shard] < limit && s.worthMoving(busy, url) {
 					for ; url != busy; url = s.leader[via[url]] {
 						chain = append(chain, handover{via[url], url})
@@ -284,7 +285,8 @@ func (v View) Successor(shard ids.Shard, leader string) string {
 	var best Position
 	for id, url := range v.Members[shard].Voters {
 		if r := v.replica(shard, id, url); url != leader && r.State == Running && !r.Log.Before(best) {
-			successor, best = url, r.Log
+			successor = url
+			best = r.Log
 		}
 	}
 	return successor

@@ -88,7 +88,8 @@ func TestANodeWithAnUnsettledLeaderGivesNoShardAway(t *testing.T) {
 func TestBusyLeadersComeToRest(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		nodes, shards := 3+random.IntN(10), make([]string, 4+random.IntN(40))
+		nodes := 3 + random.IntN(10)
+		shards := make([]string, 4+random.IntN(40))
 		for i := range shards {
 			for _, n := range random.Perm(nodes)[:3] {
 				shards[i] += string(rune('a' + n))
@@ -101,7 +102,8 @@ func TestBusyLeadersComeToRest(t *testing.T) {
 			moved = false
 			for shard, to := range seated(shards...).Leaders() {
 				if shards[shard][:1] != to {
-					shards[shard], moved = to+strings.Replace(shards[shard], to, "", 1), true
+					shards[shard] = to + strings.Replace(shards[shard], to, "", 1)
+					moved = true
 				}
 			}
 			if peak() > before || moves > 2*len(shards) {

@@ -63,7 +63,8 @@ func TestZones(t *testing.T) {
 	f.awaitBalance(t)
 	f.edit("node0", func(n *Node) { n.NodeState = Draining })
 	f.carryOut(t)
-	if f.wantSpread(t, 1); len(f.ShardsOn("node1")) != 12 {
+	f.wantSpread(t, 1)
+	if len(f.ShardsOn("node1")) != 12 {
 		t.Errorf("the loads are %v", f.loads())
 	}
 }
@@ -77,7 +78,8 @@ func TestDrain(t *testing.T) {
 				t.Fatal(err)
 			}
 			f.edit(url, func(n *Node) { n.NodeState = Draining })
-			if f.carryOut(t); len(f.ShardsOn(url)) > 0 {
+			f.carryOut(t)
+			if len(f.ShardsOn(url)) > 0 {
 				t.Errorf("with %d replicas, %s keeps %v", replicas, url, f.ShardsOn(url))
 			}
 		}

@@ -126,7 +126,8 @@ func (v View) NextBootstrapConfig() (ids.Shard, Members, bool) {
 func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
 	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter}
 	p.replicas, p.unsure = v.wantedReplicas(replaceAfter)
-	changes, calm := map[ids.Shard]Change{}, true
+	changes := map[ids.Shard]Change{}
+	calm := true
 	for _, shard := range sortedKeys(v.Members) {
 		if change, ok := p.repair(shard); ok {
 			changes[shard] = change

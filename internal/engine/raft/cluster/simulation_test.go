@@ -185,7 +185,9 @@ func TestSimulatedSlowMachines(t *testing.T) {
 			for i, measured := range []bool{false, true} {
 				s := newSimulation(test.nodes, test.utilization, measured)
 				s.run(time.Minute)
-				s.moves, s.calls, s.missed = 0, 0, 0
+				s.moves = 0
+				s.calls = 0
+				s.missed = 0
 				for range minutes {
 					s.afflict(test.weakness, test.added)
 					s.run(time.Minute)

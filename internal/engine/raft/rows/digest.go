@@ -46,13 +46,16 @@ func (r *Rows) startDigest(index uint64, from []byte) {
 		db.release()
 		return
 	}
-	view, digest := db.Snapshot(), Digest{From: append([]byte(nil), from...)} // Pebble wants nil for no bound
+	view := db.Snapshot() // Pebble wants nil for no bound
+	digest := Digest{From: append([]byte(nil), from...)}
 	go func() {
 		defer r.opts.Breaker.Catch()
 		defer r.digests.busy.Unlock()
 		defer db.release()
 		defer view.Close()
-		sum, size, sizes := xxhash.New(), 0, make([]byte, 0, 2*binary.MaxVarintLen64)
+		sum := xxhash.New()
+		size := 0
+		sizes := make([]byte, 0, 2*binary.MaxVarintLen64)
 		err := r.scan(db, view, digest.From, nil, func(key, value []byte) bool {
 			if size >= digestBytes {
 				digest.Next = bytes.Clone(key)

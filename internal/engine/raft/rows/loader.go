@@ -46,7 +46,8 @@ func (l *loader) add(_ engine.Op, key, value []byte) error {
 		}
 		f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: loadedSyncBytes})
 		l.file = sstable.NewWriter(objstorageprovider.NewFileWritable(f), l.opts.MakeWriterOptions(lastLevel, l.db.TableFormat()))
-		l.paths, l.table = append(l.paths, path), key[0]
+		l.paths = append(l.paths, path)
+		l.table = key[0]
 	}
 	return l.file.Set(key, value)
 }
@@ -54,7 +55,8 @@ func (l *loader) add(_ engine.Op, key, value []byte) error {
 // closeFile syncs the file that is being written, if there is one.
 func (l *loader) closeFile() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	l.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

@@ -139,7 +139,8 @@ func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 	case bootstrapConfigEntry:
 		var found bool
 		key := append([]byte(bootstrapConfigPrefix), args[:2]...)
-		if result.Data, found, err = r.Get(key); err == nil && !found {
+		result.Data, found, err = r.Get(key)
+		if err == nil && !found {
 			result.Data = args[2:]
 			own.Add(engine.Put, key, args[2:])
 		}

@@ -38,7 +38,8 @@ func (r *Rows) Export(send func(page []byte) error) error {
 		page := engine.BatchOf(make([]byte, 0, pageBytes+pageBytes/8))
 		more = false
 		err := r.scan(db, view, from, nil, func(key, value []byte) bool {
-			if more = len(page.Bytes()) >= pageBytes; more {
+			more = len(page.Bytes()) >= pageBytes
+			if more {
 				from = bytes.Clone(key)
 			} else {
 				page.Add(engine.Put, key, value)
@@ -90,7 +91,8 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 
 func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
 	l := loader{opts: r.options(new(writeback.Pacer)), dir: r.path(partialDir)}
-	if l.db, err = pebble.Open(l.dir, l.opts); err != nil {
+	l.db, err = pebble.Open(l.dir, l.opts)
+	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, l.db.Close()) }()

@@ -56,13 +56,15 @@ func pages(t *testing.T, r *Rows, end error) func() ([]byte, error) {
 		if len(all) == 0 {
 			return nil, end
 		}
-		page, all = all[0], all[1:]
+		page = all[0]
+		all = all[1:]
 		return page, nil
 	}
 }
 
 func TestInstall(t *testing.T) {
-	source, target := openRows(t, t.TempDir()), openRows(t, t.TempDir())
+	source := openRows(t, t.TempDir())
+	target := openRows(t, t.TempDir())
 	commit(t, source, 1, 7)
 	commit(t, target, 1, 2)
 	if target.Install(pages(t, source, errors.New("cut off"))) == nil {

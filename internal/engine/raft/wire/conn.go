@@ -73,7 +73,8 @@ func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*S
 	request.Header = d.Header.Clone()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
-	address, dialer := request.URL.Host, socket.Dialer(dialTimeout)
+	address := request.URL.Host
+	dialer := socket.Dialer(dialTimeout)
 	if request.URL.Port() == "" {
 		address += ":" + request.URL.Scheme
 	}
@@ -97,7 +98,8 @@ func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*S
 		defer conn.Close()
 		defer unwatch()
 		for ack := byte(receiving); ack != confirmed && s.err == nil; {
-			if s.err = conn.SetReadDeadline(time.Now().Add(timeout)); s.err == nil {
+			s.err = conn.SetReadDeadline(time.Now().Add(timeout))
+			if s.err == nil {
 				ack, s.err = reader.ReadByte()
 			}
 		}

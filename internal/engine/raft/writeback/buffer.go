@@ -59,14 +59,16 @@ func (a *arena) add(w write) entry {
 		chunks = grown
 	}
 	e := firstAt(w.key)
-	e.chunk, e.offset = uint32(len(chunks)), uint32(len(chunks[len(chunks)-1])-len(a.free))
+	e.chunk = uint32(len(chunks))
+	e.offset = uint32(len(chunks[len(chunks)-1]) - len(a.free))
 	size := uint64(len(w.value) + 1)
 	if w.deleted {
 		size = 0
 	}
 	added := binary.AppendUvarint(binary.AppendUvarint(a.free[:0], uint64(len(w.key))), size)
 	added = append(append(added, w.key...), w.value...)
-	a.free, a.size = a.free[len(added):], a.size+len(added)
+	a.free = a.free[len(added):]
+	a.size = a.size + len(added)
 	return e
 }
 
@@ -147,7 +149,8 @@ func (b *buffer) get(key []byte) (last write, found bool) {
 			w := b.arena.read(e)
 			order := bytes.Compare(w.key, key)
 			if order == 0 {
-				last, found = w, true
+				last = w
+				found = true
 			}
 			return order < 0
 		})
@@ -162,7 +165,8 @@ type span struct {
 
 // tables returns the first and the last table that the span may touch.
 func (s span) tables() (first, last int) {
-	if last = 255; len(s.to) > 0 {
+	last = 255
+	if len(s.to) > 0 {
 		last = int(s.to[0])
 	}
 	if len(s.from) > 0 {
@@ -198,14 +202,16 @@ type cursor struct {
 
 func (b *buffer) cursor(s span) cursor {
 	c := cursor{span: s, pivot: b.pivot(s.from)}
-	if c.fill(b); len(c.writes) == stride {
+	c.fill(b)
+	if len(c.writes) == stride {
 		c.rest = b.copy(s)
 	}
 	return c
 }
 
 func (c *cursor) fill(b *buffer) {
-	c.writes, c.next = c.writes[:0], 0
+	c.writes = c.writes[:0]
+	c.next = 0
 	from := c.pivot
 	for i, last := c.span.tables(); i <= last && len(c.writes) < stride; i, from = i+1, (entry{}) {
 		if b.tables[i] == nil {
@@ -217,7 +223,8 @@ func (c *cursor) fill(b *buffer) {
 				return false
 			}
 			if bytes.Compare(w.key, c.span.from) >= 0 {
-				c.writes, c.pivot = append(c.writes, w), e
+				c.writes = append(c.writes, w)
+				c.pivot = e
 			}
 			return len(c.writes) < stride
 		})

@@ -32,7 +32,8 @@ func (db *DB) Get(key []byte) ([]byte, bool, error) {
 func (db *DB) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	s := span{from, to}
 	db.mu.RLock()
-	m, err := merge{active: db.active.cursor(s)}, error(nil)
+	m := merge{active: db.active.cursor(s)}
+	err := error(nil)
 	if first, last := s.tables(); first != last || len(from) == 0 || !db.beyond(from) {
 		m.frozen = db.frozen.cursor(s)
 		m.disk, err = db.disk.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
@@ -80,7 +81,8 @@ type merge struct {
 
 // buffered takes the next write of the buffers.
 func (m *merge) buffered() (w write, found bool) {
-	active, frozen := m.active.write(), m.frozen.write()
+	active := m.active.write()
+	frozen := m.frozen.write()
 	switch {
 	case active == nil && frozen == nil:
 		return write{}, false

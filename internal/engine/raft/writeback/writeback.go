@@ -128,8 +128,11 @@ func (db *DB) startSpill() error {
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	frozen, spilled := db.active, make(chan struct{})
-	db.active, db.frozen, db.spilled = newBuffer(), frozen, spilled
+	frozen := db.active
+	spilled := make(chan struct{})
+	db.active = newBuffer()
+	db.frozen = frozen
+	db.spilled = spilled
 	for i, t := range frozen.tables {
 		if t != nil {
 			if last, found := t.Max(); found && db.beyond(frozen.arena.read(last).key) {

@@ -56,15 +56,19 @@ func between(truth map[string]string, from, to string) (rows []string) {
 // must leave the outcome of a prefix of the writes, with all that were flushed.
 func TestAgainstAMap(t *testing.T) {
 	for seed := range uint64(12) {
-		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		random := rand.New(rand.NewPCG(seed, 0))
+		fs := vfs.NewCrashableMem()
 		limit := 1 << (9 + seed%8)
-		db, history, flushed := open(t, fs, limit), []map[string]string{{}}, 0
+		db := open(t, fs, limit)
+		history := []map[string]string{{}}
+		flushed := 0
 		key := func() string {
 			middle := []string{"", "\x00", strings.Repeat("k", 24)}[random.IntN(3)]
 			end := []string{"", "\x00", fmt.Sprintf("%03d", random.IntN(10+len(history)/4))}[min(random.IntN(12), 2)]
 			return string(rune('a'+random.IntN(3))) + middle + end
 		}
-		snapshot, taken := db.Snapshot(), history[0]
+		snapshot := db.Snapshot()
+		taken := history[0]
 		for range 600 {
 			truth := maps.Clone(history[len(history)-1])
 			var batch, count engine.Batch
@@ -82,7 +86,9 @@ func TestAgainstAMap(t *testing.T) {
 			must(t, db.Write(&batch, &count))
 			history = append(history, truth)
 
-			k, from, to := key(), key(), key()
+			k := key()
+			from := key()
+			to := key()
 			value, found, err := db.Get([]byte(k))
 			if want, wantFound := truth[k]; err != nil || found != wantFound || string(value) != want {
 				t.Fatalf("seed %d: %q is %q, %v, %v; want %q, %v", seed, k, value, found, err, want, wantFound)
@@ -109,11 +115,13 @@ func TestAgainstAMap(t *testing.T) {
 				must(t, err)
 				kept := 0
 				fmt.Sscan(string(value), &kept)
-				if history = history[:kept+1]; kept < flushed || !slices.Equal(read(t, db.Scan, "a", "z"), between(history[kept], "a", "z")) {
+				history = history[:kept+1]
+				if kept < flushed || !slices.Equal(read(t, db.Scan, "a", "z"), between(history[kept], "a", "z")) {
 					t.Fatalf("seed %d: after a crash the rows are not those of write %d, or older than write %d", seed, kept, flushed)
 				}
 			}
-			snapshot, taken = db.Snapshot(), history[len(history)-1]
+			snapshot = db.Snapshot()
+			taken = history[len(history)-1]
 		}
 		must(t, snapshot.Close())
 		must(t, db.Close())
@@ -176,7 +184,8 @@ func TestAFlushHoldsUpNoWriteThatHasRoom(t *testing.T) {
 	}
 	must(t, <-put(limit))
 	must(t, <-put(limit))
-	flushed, full := start(db.Flush), put(1)
+	flushed := start(db.Flush)
+	full := put(1)
 	must(t, <-start(func() error { spills <- struct{}{}; return <-full }))
 	select {
 	case err := <-put(1):

@@ -209,10 +209,12 @@ func (p *Peers) URLs() []string {
 // View returns what is known now.
 func (p *Peers) View() cluster.View {
 	// The lists are read second, so that they are no older than the replicas.
-	now, own := time.Now(), p.opts.Report()
+	now := time.Now()
+	own := p.opts.Report()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	own.URL, own.Members = p.opts.Self.URL, p.members
+	own.URL = p.opts.Self.URL
+	own.Members = p.members
 	nodes := map[string]cluster.Node{own.URL: {Report: own, NodeState: p.orders[own.URL].NodeState, Asked: now, Live: true}}
 	for url, peer := range p.peers {
 		node := peer.node
@@ -267,7 +269,8 @@ func (p *Peers) hint() {
 func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	p.meet(CallerOf(r).URL)
-	serial, news := p.serial, p.news
+	serial := p.serial
+	news := p.news
 	p.mu.Unlock()
 	if r.FormValue("after") == strconv.FormatUint(serial, 10) {
 		hold, _ := time.ParseDuration(r.FormValue("hold")) // the bounds take care of a bad one
@@ -342,7 +345,8 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			if last.URL != "" {
 				p.hint()
 			}
-			last, pause = message{}, min(2*pause, maxInterval)
+			last = message{}
+			pause = min(2*pause, maxInterval)
 		}
 		time.Sleep(pause)
 	}
@@ -387,7 +391,8 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 		report.Members = peer.node.Members
 	}
 	peer.node = cluster.Node{Report: report, Asked: asked, Live: true}
-	peer.silentSince, peer.forgetAt = time.Time{}, time.Time{}
+	peer.silentSince = time.Time{}
+	peer.forgetAt = time.Time{}
 	for shard, members := range m.Members {
 		p.learn(shard, members)
 	}
@@ -413,7 +418,8 @@ func (p *Peers) missed(url string, err error) bool {
 	peer := p.peers[url]
 	if peer.silentSince.IsZero() {
 		p.opts.Log.Warn("node is silent", "node", url, "error", err)
-		peer.node.Live, peer.silentSince = false, time.Now()
+		peer.node.Live = false
+		peer.silentSince = time.Now()
 		p.roster++
 		signal(&p.changed)
 	}

@@ -63,15 +63,19 @@ func (p *Peers) recall() error {
 func (p *Peers) remember(ctx context.Context) {
 	var saved []byte
 	for {
-		changed, last := p.Changed(), ctx.Err() != nil
+		changed := p.Changed()
+		last := ctx.Err() != nil
 		var retry <-chan time.Time
 		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members(), p.allOrders()})
 		if err == nil && !bytes.Equal(line, saved) {
 			err = dirs.WriteFile(p.opts.File, seal(line))
 		}
-		if saved = line; err != nil {
+		saved = line
+		if err != nil {
 			p.opts.Log.Warn("cannot save the member lists", "error", err)
-			saved, changed, retry = nil, nil, time.After(5*time.Second)
+			saved = nil
+			changed = nil
+			retry = time.After(5 * time.Second)
 		}
 		if last {
 			return

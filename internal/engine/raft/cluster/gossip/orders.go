@@ -22,12 +22,14 @@ func (p *Peers) Order(url string, nodeState cluster.NodeState) {
 func (p *Peers) Spread(url string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	alone, staying := true, p.orders[p.opts.Self.URL].NodeState == cluster.InService
+	alone := true
+	staying := p.orders[p.opts.Self.URL].NodeState == cluster.InService
 	for other, peer := range p.peers {
 		if p.orders[other].NodeState != cluster.InService || staying && !peer.node.Live {
 			continue
 		}
-		if alone = false; peer.orders[url] == p.orders[url] {
+		alone = false
+		if peer.orders[url] == p.orders[url] {
 			return true
 		}
 	}
