@@ -197,7 +197,7 @@ func TestABackupOfAnotherFormatIsRefused(t *testing.T) {
 	b, _ := backUpHosts(t)
 	m, err := ReadManifest(t.Context(), b, testID, 0)
 	must(t, errors.Join(err, recovery.ImportState(&engine.Batch{}, m.State, 1, nil)))
-	for _, format := range []byte{4, 5, 100} {
+	for _, format := range []byte{4, 5, 7, 100} {
 		m.State[0] = format // it comes first
 		if err := recovery.ImportState(&engine.Batch{}, m.State, 1, nil); !errors.Is(err, schema.ErrFormat) {
 			t.Errorf("format %d gave %v", format, err)

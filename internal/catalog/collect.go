@@ -5,6 +5,10 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
+// Collecting a layer takes four steps. It is proposed, here or by the full mark. Condemn
+// checks that it has no reference. Doomed hands it to the store, which deletes its objects.
+// Confirm records that they are gone.
+
 // referenceDropped is the incremental mark: a layer is proposed in the decision that
 // drops a reference to it.
 func (tx *Tx) referenceDropped(serial uint64, why schema.Reason, since int64) {
@@ -13,7 +17,8 @@ func (tx *Tx) referenceDropped(serial uint64, why schema.Reason, since int64) {
 	}
 }
 
-// ProposeRow promises nothing: a proposal may be stale or plain wrong.
+// ProposeRow queues a layer or link for Condemn to look at, and returns its place in the queue. A
+// proposal may be out of date or simply wrong.
 func (tx *Tx) ProposeRow(serial uint64, why schema.Reason, since int64) (place uint64) {
 	return tx.Enqueue(schema.TableProposed, serial, why, since)
 }
@@ -27,15 +32,15 @@ type Proposal struct {
 // Place returns where the proposal is in its queue.
 func (p Proposal) Place() uint64 { return p.entry.Place }
 
-// Proposals reads the queue of proposals. It notes those that have a
-// reference, which spares the arbiter their reads. That shortcut can only
-// keep, and dropping that reference will propose the layer again.
+// Proposals reads the queue of proposals. It notes those that still have a reference, so that
+// Condemn need not read them. That shortcut can only keep a layer, and the end of that reference
+// will propose the layer again.
 func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	var proposals []Proposal
 	for _, q := range c.Queue(schema.TableProposed, span, limit) {
 		keep := Referenced(c.View, q.Serial)
 		if !keep {
-			c.Has(schema.LayerKey(q.Serial)) // so that Condemn finds it cached
+			c.Has(schema.LayerKey(q.Serial)) // This read puts the row in the cache for Condemn.
 		}
 		proposals = append(proposals, Proposal{q, keep})
 	}
@@ -59,19 +64,22 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		if p.keep {
 			continue
 		}
-		if l, found := tx.LayerOrLink(p.entry.Serial); found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
+		l, found := tx.LayerOrLink(p.entry.Serial)
+		if found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
 			l.End = &schema.End{Why: p.entry.Why}
 			tx.CondemnRow(l, p.entry.Since)
 		} else if l.End != nil && p.entry.Why.Cause != schema.CauseMarked && p.entry.Why != l.End.Why {
-			l.End.Why = p.entry.Why // a stale proposal got there before that of the last reference
+			// An older proposal has already condemned the layer. This one has the true reason.
+			l.End.Why = p.entry.Why
 			tx.PutLayer(l)
 		}
 	}
 	return true
 }
 
-// CondemnRow queues a layer or a link for deletion. It stops keeping its parent, which
-// is proposed in turn, so that one write of the record can cover a whole chain (I5).
+// CondemnRow condemns a layer or link that its caller has found to be garbage, and queues it for
+// deletion. It no longer keeps its parent, which is proposed in turn, so a whole dead chain is
+// condemned quickly (I5). The parent still cannot be deleted before it (I7).
 func (tx *Tx) CondemnRow(l schema.Layer, since int64) {
 	l.State = schema.Condemned
 	l.Ancestors = ""
@@ -102,12 +110,14 @@ type DoomedPage struct {
 	// Last is the place of the last entry that was read, or 0. Entries that wait
 	// for their children are passed over; DoomedParents brings them back.
 	Last uint64
-	// Uncovered says that the next entry, whose place is Next, waits for a write of the record.
+	// Uncovered says that the next entry, whose place is Next, waits for a later Covered.
 	Uncovered bool
 	Next      uint64
 }
 
-// Doomed reads the delete queue. It is empty while the collector is paused.
+// Doomed reads the delete queue, and returns the layers that may be deleted now: those whose
+// condemnation is covered, and whose children are gone. It returns none while the collector is
+// paused, or if a read fails.
 func (c Committed) Doomed(covered Covered, span schema.Span, limit int) (page DoomedPage) {
 	entries := c.Queue(schema.TableCondemned, span, limit)
 	if len(entries) == 0 || c.paused() {
@@ -156,8 +166,9 @@ func (c Committed) paused() bool {
 	return state.WhyPaused() != ""
 }
 
-// deletable goes by the row and not by the queue, which was read a moment earlier.
-// A condemned layer can get no new child, so the answer cannot go out of date.
+// deletable reports whether a layer is condemned and all its children are deleted (I7). It goes
+// by the row and not by the queue, which was read a moment earlier. A condemned layer can get no
+// new child, so the answer cannot go out of date.
 func (c Committed) deletable(l schema.Layer) bool {
 	return l.State == schema.Condemned && c.Count(schema.Table(schema.TableDyingChild).Serial(l.ID.Serial), 1) == 0
 }
@@ -190,8 +201,10 @@ func (tx *Tx) Confirm(gone []Doomed) {
 	}
 }
 
-// Referenced looks for the reference rows themselves; there is no count that
-// could drift (I5).
+// Referenced reports whether a snapshot, a child or a hold keeps a layer or link. It looks for
+// the reference rows themselves, so there is no count that could be wrong (I5).
 func Referenced(v *schema.View, serial uint64) bool {
-	return v.Count(schema.Table(schema.TableReference).Serial(serial), 1) > 0 || v.Count(schema.Table(schema.TableHeld).Serial(serial), 1) > 0
+	snapshotsAndChildren := schema.Table(schema.TableReference).Serial(serial)
+	holds := schema.Table(schema.TableHeld).Serial(serial)
+	return v.Count(snapshotsAndChildren, 1) > 0 || v.Count(holds, 1) > 0
 }

@@ -6,6 +6,11 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+// A host that dies cannot release its holds, and silence does not prove that it is dead.
+// So holds never expire. Instead, whoever knows that a host has stopped fences its holder.
+// Shard 0 records the fence and sends it to every shard. Each shard first refuses the
+// holder for ever, and only then releases its holds (I9).
+
 // AdmitHolder refuses a holder that was never issued, or is fenced (I9).
 func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	if tx.State.Cache.IsAdmitted(holder) {
@@ -17,7 +22,8 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	if tx.Has(schema.Table(schema.TableFenced).Holder(holder.Number)) {
 		return schema.HolderFenced
 	}
-	if tx.Err() == nil { // or its fence could not be read
+	// After a failed read every row looks absent, so the answer must not be cached.
+	if tx.Err() == nil {
 		tx.State.Cache.Admit(holder)
 	}
 	return nil
@@ -26,8 +32,7 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 // Issued reports whether this repository issued a holder's ID.
 func (tx *Tx) Issued(holder ids.Holder) bool { return holder.SignedBy([]byte(tx.State.Secret)) }
 
-// Fence records a fence on shard 0. It reports whether the fence has yet to
-// be driven to every shard on the list.
+// Fence records a fence on shard 0. It reports whether some shard has yet to be told of it.
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 	if !tx.Issued(id) {
 		return false, schema.UnknownHolder
@@ -36,6 +41,7 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 	return tx.Has(schema.Table(schema.TableDriving).Holder(id.Number)), nil
 }
 
+// RecordFence is Fence for a holder that is known to have been issued.
 func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 	tx.RecallHolder(id)
 	if h := tx.HolderRow(id.Number); !h.Fenced {
@@ -56,8 +62,8 @@ func (tx *Tx) FenceDriven(holder uint32) {
 	tx.DeleteRow(schema.Table(schema.TableDriving).Holder(holder))
 }
 
-// Refuse makes this shard refuse a holder for ever. Its holds go afterwards,
-// so none can be granted behind the back of Drain (I9).
+// Refuse makes this shard refuse a holder for ever. It comes before Drain, so the holder cannot
+// be granted a new hold that Drain would miss (I9).
 func (tx *Tx) Refuse(holder uint32) {
 	if k := schema.Table(schema.TableFenced).Holder(holder); holder != schema.LinkHolder && !tx.Has(k) {
 		tx.PutKey(k)

@@ -1,12 +1,29 @@
 package catalog
 
 import (
-	"errors"
-
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
+
+// UsableLayer reads a layer that may get a new reference, and refuses one that is condemned. This
+// is the half of the fence that grants see; Condemn is the other half (I3, I5).
+func (tx *Tx) UsableLayer(id ids.Layer) (schema.Layer, error) {
+	l, err := tx.Layer(id)
+	if err == nil && !l.State.Usable() {
+		err = schema.LayerCondemned
+	}
+	return l, err
+}
+
+// SealedLayer is UsableLayer for a layer whose bytes must be in the bucket.
+func (tx *Tx) SealedLayer(id ids.Layer) (schema.Layer, error) {
+	l, err := tx.UsableLayer(id)
+	if err == nil && l.State != schema.Sealed {
+		err = schema.LayerNotSealed
+	}
+	return l, err
+}
 
 // A Pin asks for a hold on a snapshot's head or, if Snapshot is zero, on Layer.
 type Pin struct {
@@ -15,7 +32,8 @@ type Pin struct {
 	Layer    ids.Layer
 }
 
-// Pin grants a hold on a sealed layer.
+// Pin grants a hold on a sealed layer, so that the holder can read the layer's chain. The check
+// that the layer is usable and the writing of the reference are one decision.
 func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
@@ -43,6 +61,7 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 	return tx.holdOf(req.Token, rec, err)
 }
 
+// holdWhole grants a hold, unless a layer of the chain is known to be missing.
 func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.TokenRecord, error) {
 	if err := tx.requireWhole(layer); err != nil {
 		return schema.TokenRecord{}, err
@@ -50,6 +69,7 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 	return tx.putHold(req, layer, snapshot), nil
 }
 
+// putHold writes a hold and its reference. The caller has checked that the layer is usable.
 func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.TokenRecord {
 	id := ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: tx.NewSerial()}
 	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
@@ -59,7 +79,8 @@ func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.Toke
 	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: layer.Serial}
 }
 
-// holdOf returns the hold that a record made, as it is today.
+// holdOf turns the result of DecideOnce into a hold. It reads the hold as it is now, so a late
+// retry learns that its hold has been released.
 func (tx *Tx) holdOf(token ids.Token, rec schema.TokenRecord, err error) (schema.Hold, error) {
 	if err != nil {
 		return schema.Hold{}, err
@@ -72,14 +93,15 @@ func (tx *Tx) holdOf(token ids.Token, rec schema.TokenRecord, err error) (schema
 	return h, nil
 }
 
-// Release ends a hold, if it is there. It cannot end a link's hold.
+// Release ends a hold, and does nothing if it has already ended. It cannot end a link's hold.
 func (tx *Tx) Release(id ids.Hold) {
 	if id.Holder != schema.LinkHolder {
 		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 	}
 }
 
-// ReleaseHold ends a hold. If that makes garbage, its age counts from since.
+// ReleaseHold ends any hold, and proposes its layer for deletion. The reason and the time since
+// which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	h := schema.Hold{ID: id}
 	if !tx.Get(schema.HoldKey(id), &h) {
@@ -89,8 +111,11 @@ func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
 	tx.retireToken(h.Token)
-	// Most holds end while their snapshot lives. Its deletion will propose the layer.
-	if h.Snapshot == 0 || !tx.State.Cache.Outlived(h.Snapshot, id.Serial) && !lives(&tx.View, schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}) {
+	// Most holds end while the snapshot that they pinned still exists. There is no need to
+	// propose the layer then, because deleting that snapshot will do so.
+	pinned := schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}
+	keptBySnapshot := h.Snapshot != 0 && (tx.State.Cache.Outlived(h.Snapshot, id.Serial) || lives(&tx.View, pinned))
+	if !keptBySnapshot {
 		tx.referenceDropped(h.Layer.Serial, why, since)
 	}
 }
@@ -102,11 +127,11 @@ type Add struct {
 	Specs  []schema.Spec
 	Payer  schema.Payer
 
-	// ParentPublished comes with a forwarded request: it is LastPublished of
+	// ParentPublished comes with a forwarded request: it is policy.LastPublished of
 	// the parent, which only the parent's shard knows.
 	ParentPublished int64
-	// FewSiblings says that the parent was just seen not to be popular, which spares
-	// the order a scan that may go to the disk. It only steers, so it may be wrong.
+	// FewSiblings says that the parent was just seen to have few children, so the new layers
+	// stay on this shard without another count. It affects only placement, so it may be wrong.
 	FewSiblings bool
 }
 
@@ -120,8 +145,9 @@ type Added struct {
 	To        ids.Shard
 }
 
-// Add commits rows and a hold, before any byte is uploaded (I4). It runs on
-// the shard of the parent, or on the holder's home shard for a root.
+// Add creates open layers and a hold on the last of them. They are committed before any byte is
+// uploaded, so an upload is protected from its start (I4). Add runs on the shard of the parent,
+// or on the holder's home shard for a root, and may forward the request (link.go).
 func (tx *Tx) Add(req Add) (Added, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
@@ -163,7 +189,8 @@ func (tx *Tx) Add(req Add) (Added, error) {
 	return tx.addedOf(req, rec, err)
 }
 
-// stack gives the new layers consecutive serials, so a record need only name the last.
+// stack writes the new layers and their hold. The layers get consecutive serials, so the token's
+// record only needs to name the last one.
 func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 	for _, spec := range req.Specs {
 		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true})
@@ -173,7 +200,8 @@ func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 	return rec
 }
 
-// AddChild stores l under a parent, which is a layer, a link or zero.
+// AddChild stores l, and the reference by which it keeps its parent. The parent is a usable
+// layer, a live link, or zero for a root.
 func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
 	l.ID = tx.LayerID(tx.NewID())
 	l.Parent = parent.ID
@@ -191,9 +219,9 @@ func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
 	return l
 }
 
-// addedOf returns the layers that a record made, in today's states. An open
-// layer gets an upload URL, so the record says which layers they are, and their
-// rows say what they are. The request only describes those that have gone.
+// addedOf turns the result of DecideOnce into layers, in their present states. The caller gives
+// an upload URL to each open layer, so a retry must match the stored rows exactly. Only a layer
+// that is condemned or gone is described from the request alone.
 func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error) {
 	hold, err := tx.holdOf(req.Token, rec, err)
 	if err != nil {
@@ -222,7 +250,7 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 // object was there as declared. The store is asked outside the arbiter.
 type Verdicts map[ids.Layer]bool
 
-// Seal seals a layer and its open ancestors. It looks at the rows again,
+// Seal marks a layer and its open ancestors as completely uploaded. It reads the rows again,
 // because a layer may have been condemned since the store was asked (I3).
 func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 	if _, err := tx.UsableLayer(head); err != nil {
@@ -243,52 +271,8 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 	return nil
 }
 
-// errHoldInDoubt is no refusal, so the caller goes on as if the shard were down.
-var errHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
-
-// existingHold reads a holder's hold. One that is not there counts as released.
-func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
-	// A history that does not own the bucket may lack the hold, or have one that has ended.
-	if err := tx.State.Serving(); err != nil {
-		return schema.Hold{}, err
-	}
-	if h, live := tx.LiveHold(id); live {
-		return h, nil
-	}
-	if tx.State.Recovery.NotResumed() {
-		return schema.Hold{}, errHoldInDoubt
-	}
-	return schema.Hold{ID: id, Released: true}, nil
-}
-
-// SealedHold reads a hold whose chain can be read. It never makes one.
-func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
-	h, err := tx.existingHold(id)
-	if err == nil && !h.Released {
-		_, err = tx.SealedLayer(h.Layer)
-	}
-	return h, err
-}
-
-// AddedUnder reads the hold and the layers that req was granted. Unlike a retry
-// of Add, it makes no others if the shard has lost them.
-func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
-	h, err := tx.existingHold(id)
-	if err != nil || h.Released {
-		return Added{Hold: h}, err
-	}
-	if h.Token != req.Token {
-		return Added{}, schema.TokenMismatch
-	}
-	// A token's record lasts as long as its hold (I8), so this is always a replay.
-	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
-		return schema.TokenRecord{}, errors.New("the hold's token has no record")
-	})
-	return tx.addedOf(req, rec, err)
-}
-
-// markHeld records that a hold keeps a layer. If the hold has a key, the row names
-// its holder, without which keyOnReference could not find it.
+// markHeld writes the reference by which a hold keeps its layer. If the hold has an encryption
+// key, the row names its holder, so that policy.KeyFor can find the hold.
 func (tx *Tx) markHeld(h *schema.Hold) {
 	k := schema.HeldKey(h.Layer.Serial, h.ID.Serial)
 	if h.Key == "" {
@@ -298,28 +282,10 @@ func (tx *Tx) markHeld(h *schema.Hold) {
 	}
 }
 
-// requireWhole keeps a chain with a missing layer from getting a new reference.
+// requireWhole keeps a chain with a missing layer from getting a new reference (I13).
 func (tx *Tx) requireWhole(head ids.Layer) error {
 	if !tx.Whole(tx.State, head) {
 		return schema.ErrMissing
 	}
 	return nil
-}
-
-// UsableLayer reads a layer that may get a new reference (I3).
-func (tx *Tx) UsableLayer(id ids.Layer) (schema.Layer, error) {
-	l, err := tx.Layer(id)
-	if err == nil && !l.State.Usable() {
-		err = schema.LayerCondemned
-	}
-	return l, err
-}
-
-// SealedLayer reads a layer that may be pinned.
-func (tx *Tx) SealedLayer(id ids.Layer) (schema.Layer, error) {
-	l, err := tx.UsableLayer(id)
-	if err == nil && l.State != schema.Sealed {
-		err = schema.LayerNotSealed
-	}
-	return l, err
 }

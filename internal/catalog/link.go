@@ -9,6 +9,17 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+// A layer may be on another shard than its parent. It is then the child of a link, which
+// is a row that stands in for the parent, and which has a hold on the parent's shard (I10).
+//
+//  1. The link is committed as pending (schema.Open), with a token of its own.
+//  2. The parent's shard grants a hold under that token.
+//  3. The link becomes live (schema.Sealed), in the decision that adds its first child.
+//  4. When it has no children left, it is condemned like a layer, and is then called dying.
+//  5. Once its children are deleted, its hold is released and its row is removed.
+//
+// So the hold begins before the first child exists, and ends after the last one is gone.
+
 // A LinkPin is the pin that a link makes on its parent's shard.
 type LinkPin struct {
 	Parent ids.Layer
@@ -63,14 +74,15 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 	})
 	if _, refused := errors.AsType[schema.Refusal](err); refused && answer.Token != (ids.Token{}) {
 		if link, found := tx.LinkTo(req.Parent); found {
-			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now) // it may never get a child now
+			// The link may have been made for this request, and may never get a child now.
+			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now)
 		}
 	}
 	return tx.addedOf(req, rec, err)
 }
 
-// AttachLink returns the live link to a foreign parent, or zero for a root. The
-// caller must add a child in this same decision (I10).
+// AttachLink returns the live link to a parent on another shard, or zero for a root. If there is
+// none yet, it returns NeedLink. The caller must add a child in this same decision (I10).
 func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer) (schema.Layer, error) {
 	if parent.Serial == 0 {
 		return schema.Layer{}, nil
@@ -83,7 +95,7 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 	case !found:
 	case link.State == schema.Sealed:
 		return link, nil
-	case link.Token != answer.Token: // no answer yet, or one for a link that has died since
+	case link.Token != answer.Token: // There is no answer yet, or it is for an earlier link.
 		return schema.Layer{}, NeedLink{LinkPin{parent, link.Token}}
 	case len(answer.Chain) > 0:
 		link.State = schema.Sealed
@@ -91,15 +103,16 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 		link.SetCopies(answer.Chain)
 		tx.PutLayer(link)
 		return link, nil
-	default: // its token has expired there
+	default: // The link's token has expired on the parent's shard, so a new link is needed.
 		tx.CondemnRow(link, tx.Env.Now)
 	}
 	return schema.Layer{}, NeedLink{tx.newLink(request, parent)}
 }
 
-// newLink commits a link as pending, so that its pin can never be forgotten.
+// newLink writes a pending link. It is committed before its pin is sent, so the shard can never
+// forget a hold that it must release.
 func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
-	// The request's own time bounds what a wild clock can put in the token.
+	// The token's time stays close to the request's, in case this node's clock is wrong.
 	now := min(max(tx.Env.Now, request.UnixMilli()), request.UnixMilli()+tx.Env.Window)
 	serial := tx.NewID()
 	link := schema.Layer{
@@ -125,7 +138,8 @@ func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) {
 	return tx.holdOf(pin.Token, rec, err)
 }
 
-// PinForNewLink is PinForLink for a link that is about to get its first child.
+// PinForNewLink is PinForLink for a link that is about to get its first child. Unlike PinForLink,
+// it grants nothing on a chain with a missing layer.
 func (tx *Tx) PinForNewLink(pin LinkPin) (schema.Hold, error) {
 	if _, err := tx.UsableLayer(pin.Parent); err == nil && !tx.Whole(tx.State, pin.Parent) {
 		return schema.Hold{}, schema.ErrMissing
@@ -133,17 +147,17 @@ func (tx *Tx) PinForNewLink(pin LinkPin) (schema.Hold, error) {
 	return tx.PinForLink(pin)
 }
 
-// ReleaseLink ends the hold of another shard's link, which is dying. Its children
-// lost their last reference so many milliseconds ago.
+// ReleaseLink ends the hold of another shard's dying link. The age, which is only for reports, is
+// how many milliseconds ago the link's children lost their last reference.
 func (tx *Tx) ReleaseLink(id ids.Hold, age int64) {
 	if id.Holder == schema.LinkHolder {
 		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseLinkReleased}, tx.Env.Now-max(age, 0))
 	}
 }
 
-// A DyingLink is a condemned link. Its "DELETE" is to repeat its pin until the
-// answer is final, and to release the hold if there is one. Releasing blindly
-// would let a late pin leak.
+// A DyingLink is to a link what a Doomed is to a layer. The collector repeats its pin until the
+// answer is final, and then releases the hold if there is one. If it did not repeat the pin, a
+// delayed pin could arrive after the release and leave a hold for ever.
 type DyingLink struct {
 	LinkPin
 	entry schema.QueueEntry
@@ -187,7 +201,8 @@ func (c Committed) DyingLinks(covered Covered, span schema.Span, limit int) (pag
 
 // ConfirmLink forgets a dying link whose hold is known to be gone.
 func (tx *Tx) ConfirmLink(link DyingLink) {
-	if tx.Dequeue(schema.TableDyingLink, link.entry) {
+	wasQueued := tx.Dequeue(schema.TableDyingLink, link.entry)
+	if wasQueued {
 		tx.DeleteRow(schema.LayerKey(link.entry.Serial))
 		tx.DeleteRow(schema.DyingToKey(link.Parent).Serial(link.entry.Serial))
 		tx.State.Counts.Links--

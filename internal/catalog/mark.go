@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// linkGrace is how long the mark leaves a pending link to get its first child.
+// linkGrace is how many milliseconds the mark gives a pending link to get its first child.
 const linkGrace = 10_000
 
 // A MarkPage is what the full mark found in one page of layers.
@@ -16,24 +16,26 @@ type MarkPage struct {
 	Seen   int
 }
 
-// Mark traces one page of layers. Every reference is a row under the layer
-// that it keeps, and layers form a forest, so a layer is out of reach of all
-// heads and holds exactly if every path down from it ends in a leaf with no
-// reference. The mark finds those leaves by reading three tables side by side,
-// with no memory of other pages, and Condemn works up from them.
+// Mark is the full mark, for one page of layers. It finds any garbage that was not proposed when
+// its last reference ended. Layers form a forest, so every dead branch ends in a leaf that has no
+// reference at all. Mark finds those leaves by reading the layers and both tables of references
+// side by side, and Condemn works upwards from them.
 //
-// Its reads are not from one moment, so it may be wrong either way (I5).
+// Its reads are not from one moment, so it may miss garbage or propose a live layer (I5).
 func (c Committed) Mark(after uint64, limit int) MarkPage {
 	var page MarkPage
 	var candidates []uint64
 	horizon := c.State().Horizon
 	page.Seen = c.Scan(schema.LayerKey(after+1), schema.Table(schema.TableLayer).End(), limit, func(k schema.Key, data []byte) {
 		page.Last = k.LastSerial()
+		// A row begins with its state, so most rows need not be decoded.
 		if len(data) == 0 || !schema.LayerState(data[0]).Usable() {
 			return
 		}
 		if schema.LayerState(data[0]) == schema.Open {
-			if l := (schema.Layer{ID: c.LayerID(page.Last)}); c.DecodeRow(k, data, &l) && l.IsLink && horizon < l.Born+linkGrace {
+			l := schema.Layer{ID: c.LayerID(page.Last)}
+			decoded := c.DecodeRow(k, data, &l)
+			if decoded && l.IsLink && horizon < l.Born+linkGrace {
 				return
 			}
 		}
@@ -49,11 +51,15 @@ func unreferenced(v *schema.View, table byte, serials []uint64) []uint64 {
 		return nil
 	}
 	var left []uint64
-	v.Scan(schema.Table(table).Serial(serials[0]), schema.Table(table).Serial(serials[len(serials)-1]).End(), math.MaxInt, func(k schema.Key, _ []byte) {
-		for kept := k.SerialAt(1); len(serials) > 0 && serials[0] <= kept; serials = serials[1:] {
+	from := schema.Table(table).Serial(serials[0])
+	to := schema.Table(table).Serial(serials[len(serials)-1]).End()
+	v.Scan(from, to, math.MaxInt, func(k schema.Key, _ []byte) {
+		kept := k.SerialAt(1)
+		for len(serials) > 0 && serials[0] <= kept {
 			if serials[0] < kept {
 				left = append(left, serials[0])
 			}
+			serials = serials[1:]
 		}
 	})
 	return append(left, serials...)
@@ -61,11 +67,11 @@ func unreferenced(v *schema.View, table byte, serials []uint64) []uint64 {
 
 // Propose queues the leaves that the full mark found, and returns the place of
 // the last. While the collector is paused it does nothing, and returns 0.
-func (tx *Tx) Propose(tips []uint64) (place uint64) {
+func (tx *Tx) Propose(leaves []uint64) (place uint64) {
 	if tx.State.WhyPaused() != "" {
 		return 0
 	}
-	for _, serial := range tips {
+	for _, serial := range leaves {
 		place = tx.ProposeRow(serial, schema.Reason{Cause: schema.CauseMarked}, tx.Env.Now)
 	}
 	return place

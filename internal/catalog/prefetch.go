@@ -5,9 +5,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// PrefetchPin reads the rows that Pin will, so that the arbiter finds them in its
-// cache. A read from the engine may wait for the disk or for a commit to be
-// applied, and in the order it would hold up every other decision.
+// PrefetchPin reads the rows that Pin will read, so that the arbiter finds them in its cache. A
+// read from the engine may have to wait, and inside a decision it would delay all the others.
+// Prefetching affects only speed.
 func (c Committed) PrefetchPin(req Pin) {
 	c.Has(schema.TokenKey(req.Token))
 	if req.Snapshot.Serial != 0 {
@@ -17,10 +17,10 @@ func (c Committed) PrefetchPin(req Pin) {
 	}
 }
 
-// PrefetchRelease is PreparePin for Release.
+// PrefetchRelease is PrefetchPin for Release.
 func (c Committed) PrefetchRelease(id ids.Hold) { c.Has(schema.HoldKey(id)) }
 
-// PrefetchExpiry is PreparePin for ExpireTokens.
+// PrefetchExpiry is PrefetchPin for ExpireTokens.
 func (c Committed) PrefetchExpiry(limit int) {
 	state := c.State()
 	for _, e := range oldTokens(c.View, &state, limit) {

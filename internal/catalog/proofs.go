@@ -6,9 +6,12 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Doomed is the proof that a layer may be deleted: its condemnation is committed
-// and has reached the ownership record, and its children are gone. The store deletes
-// nothing else, and only Committed makes one (I6, I7, I15).
+// Each of these types is a proof: to have a value of it shows that certain checks were made.
+// Their fields are private where Go allows it, and boundary_test.go checks the rest.
+
+// A Doomed is the proof that a layer may be deleted: its condemnation is committed and covered,
+// and its children are gone. Only a Committed makes one, and store.Layers.Delete accepts nothing
+// else (I6, I7, I15).
 type Doomed struct {
 	entry   schema.QueueEntry
 	shard   ids.Shard
@@ -30,12 +33,17 @@ func (d Doomed) Layer() ids.Layer { return ids.Layer{Shard: d.shard, Serial: d.e
 // Place returns where the layer is in the delete queue.
 func (d Doomed) Place() uint64 { return d.entry.Place }
 
-// Objects returns how many objects the layer may have. It returns 0 for a
-// orphan, because then only the bucket can tell.
+// Objects returns how many objects the layer may have. It returns 0 for an orphan object, because
+// then only the bucket can tell.
 func (d Doomed) Objects() int { return d.objects }
 
-// A Covered is the proof that a commit has reached the record in every bucket.
-// Nothing is deleted without one. The zero value covers nothing.
+// A Covered is the proof that this catalog owned the buckets after a certain commit. Nothing is
+// deleted without one, and the zero value covers nothing (I15).
+//
+// Each shard keeps an ownership record in every bucket, which names one of its commits. A catalog
+// replaces the record only if it contains that commit, and only by a conditional write. So if a
+// catalog has been copied, at most one of the two can go on covering what it condemns. Package
+// recovery has the details.
 type Covered struct {
 	below uint64
 }
@@ -44,15 +52,16 @@ type Covered struct {
 // recovery.RecordWritten may call it, as TestOnlyTheRightCodeMakesProofs checks.
 func NewCovered(below uint64) Covered { return Covered{below: below} }
 
-// Covers reports whether a place in a queue was taken before that commit.
+// Covers reports whether a queue's entry was made before that commit. Places come from a counter
+// that only rises, so a lower place is an earlier one.
 func (c Covered) Covers(place uint64) bool { return place < c.below }
 
 // Later returns the one that covers more.
 func (c Covered) Later(other Covered) Covered { return Covered{max(c.below, other.below)} }
 
-// Committed is a view with no uncommitted decision in it. It may be stale.
-// Only it can read the queues of things to destroy, and a Tx cannot become
-// one (I6).
+// Committed is a view of the rows that the engine has committed, which may be out of date. The
+// rules read the queues of things to destroy only through it, and a Tx cannot become one. So no
+// decision that could still be undone leads to a DELETE (I6).
 type Committed struct {
 	*schema.View
 }

@@ -15,15 +15,16 @@ type Publish struct {
 	Namespace string
 	Labels    []schema.Label
 	TTL       int64 // in milliseconds; 0 if it does not expire
-	// Confined says that the caller has no say over other namespaces than this one.
+	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
 
-	// What other shards have said about the snapshots that the request names.
+	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
 	CopyOf *policy.Original // nil unless it is a copy
 }
 
-// Publish seals the head if need be, and makes it a snapshot.
+// Publish seals the head if need be, and makes a snapshot of it. The snapshot is a reference, so
+// the chain stays after the uploader has released its hold.
 func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s := schema.Snapshot{Head: req.Head, Namespace: req.Namespace, Labels: req.Labels, PublishedBy: tx.Actor, Token: req.Token}
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
@@ -55,6 +56,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	if gone == nil {
 		return today, nil
 	}
+	// This is a retry, and the snapshot has been deleted since the first attempt.
 	s.ID = today.ID
 	s.Namespace = cmp.Or(today.Namespace, s.Namespace)
 	s.PublishedBy = today.PublishedBy
@@ -65,6 +67,8 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	return s, nil
 }
 
+// PutSnapshot writes a snapshot and its reference. The caller has checked that the head is
+// sealed.
 func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 	s.ID = ids.Snapshot{Shard: tx.Shard, Serial: serial}
 	tx.PutRow(schema.SnapshotKey(serial), &s)
@@ -73,9 +77,9 @@ func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 	return schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: serial}
 }
 
-// ReplaceSnapshot is DeleteSnapshot in favour of a copy, which the tombstone
-// then names. It tells the maker of the copy whether somebody else's deletion
-// came first, and tells a later deletion that the data lives on.
+// ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the
+// tombstone. From that, the maker of the copy learns whether somebody else's deletion came first,
+// and a later deletion learns that the data still exists.
 func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
 	if _, err := tx.Snapshot(id); err != nil {
 		return 0
@@ -89,8 +93,12 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	return toClear
 }
 
-// DeleteSnapshot drops a head, if it is there. Holds on its chain stay. If
-// it may have a name, it returns the intent that shard 0 must clear first (I11).
+// DeleteSnapshot deletes a snapshot, if it exists, and proposes its head. Holds on the chain
+// stay.
+//
+// If the snapshot may have a name, nothing is deleted, and the result is an intent that shard 0
+// must clear first. The caller then tries again with that intent as cleared (I11; see package
+// names).
 func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	s, err := tx.Snapshot(id)
 	if err != nil {
@@ -99,6 +107,7 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	return tx.DeleteSnapshotRow(s, cleared)
 }
 
+// DeleteSnapshotRow is DeleteSnapshot for a snapshot that this decision has just read.
 func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	id := s.ID
 	if s.Intent > cleared {

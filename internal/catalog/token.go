@@ -10,20 +10,26 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+// A caller that gets no answer must send its request again. Each request has a token, which
+// the caller makes from the time and a random number, and the first decision on a token is
+// recorded and repeated to every retry (I8). Records cannot be kept for ever, so each shard
+// has a horizon, which trails the present by a window. A token that is older than the
+// horizon and has no record is refused, because it may have been decided and forgotten.
+
 // A Request is what every grant has: who asks, and how to recognise a retry.
 type Request struct {
 	Token  ids.Token
 	Digest [sha256.Size]byte // of everything else that was asked
 	Holder ids.Holder
 
-	// Authorisation happens outside the order, and these are its result. Denied, if set,
+	// Authorisation happens before the decision, and these are its result. Denied, if set,
 	// is the answer unless the token already has one. Terms go into the hold, unread.
 	Denied error
 	Terms  string
 
 	Key policy.OfferedKey
 
-	ofLink bool // its token is from a node's clock, which proves nothing
+	ofLink bool // A link's token has a node's time, and so is not refused for being in the future.
 }
 
 // fingerprint shortens a request's digest to the eight bytes that its record
@@ -38,7 +44,7 @@ func (tx *Tx) fingerprint(req Request) [8]byte {
 	return [8]byte(sum[:])
 }
 
-// futureSlack is how far ahead of the shard a caller's clock may be.
+// futureSlack is how many milliseconds ahead of the shard a caller's clock may be.
 const futureSlack = 5 * 60 * 1000
 
 // DecideOnce returns the token's record. If there is none yet, it runs decide and
@@ -49,13 +55,15 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	if err := tx.State.Serving(); err != nil {
 		return rec, err
 	}
-	// Not even a replay, since its hold or snapshot may be about to be dropped (I12).
+	// A recovering shard does not even answer a retry, because the hold or snapshot may be
+	// about to be dropped. It does answer links, which the recovery needs (I12).
 	if err := tx.State.Recovery.Err(); err != nil && req.Holder.Number != schema.LinkHolder {
 		return rec, err
 	}
 	fingerprint := tx.fingerprint(req)
+	decided := tx.Get(schema.TokenKey(req.Token), &rec)
 	switch {
-	case !tx.Get(schema.TokenKey(req.Token), &rec):
+	case !decided:
 	case rec.Fingerprint != fingerprint || rec.Holder != req.Holder.Number:
 		return schema.TokenRecord{}, schema.TokenMismatch
 	case rec.Outcome == schema.OutcomeRefused:
@@ -69,7 +77,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	if !req.ofLink && req.Token.UnixMilli() > tx.LatestTime()+futureSlack {
 		return rec, schema.ErrFutureToken
 	}
-	if req.Holder.Number != schema.LinkHolder { // only hosts vouch for the time
+	if req.Holder.Number != schema.LinkHolder { // Only hosts are independent witnesses of the time.
 		noteTokenTime(&tx.State.HorizonPace, req.Token.UnixMilli()-tx.Env.Uptime)
 		policy.CompareClocks(&tx.Tx, req.Token)
 	}
@@ -88,22 +96,22 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	return rec, err
 }
 
+// noteTokenTime keeps the earliest of the callers' claims about the time at uptime 0.
 func noteTokenTime(p *schema.HorizonPace, claim int64) {
 	if p.Earliest == 0 || claim < p.Earliest {
 		p.Earliest = claim
 	}
 }
 
-// LatestTime is the present, even if the wall clock has fallen far behind.
+// LatestTime returns the wall clock or, if that has fallen behind the horizon, a later estimate.
 func (tx *Tx) LatestTime() int64 {
 	return max(tx.Env.Now, tx.State.HorizonPace.FirstHorizon+tx.Env.Window+tx.Env.Uptime)
 }
 
-// AdvanceHorizon moves the horizon towards the present less the window. It
-// moves no faster than monotonic time, so a wild clock cannot expire fresh
-// tokens. That alone would never make up for time without an arbiter, so it
-// may also jump to a time that the clock and every caller of a whole window
-// agree has passed.
+// AdvanceHorizon moves the horizon towards the present less the window. It moves no faster than
+// monotonic time, so a clock that jumps cannot expire fresh tokens. That alone would never make
+// up for time without an arbiter, so the horizon may also jump to a time that has passed
+// according to both this node and every caller of a whole window.
 func (tx *Tx) AdvanceHorizon() {
 	s := tx.State
 	p := &tx.State.HorizonPace
@@ -135,9 +143,9 @@ func oldTokens(v *schema.View, state *schema.State, limit int) (old []oldToken) 
 	return old
 }
 
-// ExpireTokens drops up to limit records below the horizon, and reports
-// whether there may be more. It passes each record once. One whose hold or
-// snapshot still lives is left for retire, and a forward for SettleForward.
+// ExpireTokens drops up to limit records below the horizon, and reports whether there may be
+// more. It visits each record once. A record whose hold or snapshot still exists is left for
+// retireToken, and that of a forwarded request for DropForward.
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	old := oldTokens(&tx.View, tx.State, limit)
 	for _, e := range old {
@@ -151,7 +159,7 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	return len(old) == limit
 }
 
-// lives reports whether the thing that a record made is still there.
+// lives reports whether the hold or snapshot that a record made still exists.
 func lives(v *schema.View, rec schema.TokenRecord) bool {
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
@@ -163,20 +171,22 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 	return false
 }
 
-// retireToken drops the record of a thing that has just gone, if expiry has
-// already passed it by.
+// retireToken drops the record of a hold or snapshot that has just ended, if ExpireTokens has
+// already visited the record and will not come back to it.
 func (tx *Tx) retireToken(token ids.Token) {
 	if bytes.Compare(token[:], tx.State.ExpiredTo[:]) <= 0 {
 		tx.DeleteRow(schema.TokenKey(token))
 	}
 }
 
-// ForwardExpired reports whether a token has no record here, and can never get one.
+// ForwardExpired reports whether a token that was forwarded to this shard has no record here, and
+// can never get one.
 func (tx *Tx) ForwardExpired(token ids.Token) bool {
 	return token.UnixMilli() < tx.State.Horizon && !tx.Has(schema.TokenKey(token))
 }
 
-// DropForward drops the record of a forward that its other shard calls recovered.
+// DropForward drops the record of a forwarded request, once the other shard has reported
+// ForwardExpired. Until then, a retry must still be sent on to that shard.
 func (tx *Tx) DropForward(token ids.Token) {
 	if k := schema.Table(schema.TableOldForward).Token(token); tx.Has(k) {
 		tx.DeleteRow(k)
@@ -184,7 +194,7 @@ func (tx *Tx) DropForward(token ids.Token) {
 	}
 }
 
-// ChangeOnce is once for a request that makes nothing.
+// ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
 func (tx *Tx) ChangeOnce(req Request, change func() error) error {
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
 		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, change()

@@ -11,7 +11,7 @@ import (
 )
 
 // Retention deletes snapshots on a tenant's behalf, with DeleteSnapshot, so it spares names
-// and ends no hold. Package retention chooses them outside the order. This file has what
+// and ends no hold. Package retention chooses them before the decision. This file has what
 // must be checked again in the decision that deletes. See journal/retention.md.
 
 // SetExpiry makes a snapshot expire so many milliseconds from now, or never if that is 0.
@@ -36,7 +36,7 @@ func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64) 
 	return today, nil
 }
 
-// An Position is a place in the list of snapshots by their expiry. The zero value is its start.
+// A Position is a place in the list of snapshots by their expiry. The zero value is its start.
 type Position struct {
 	At       int64
 	Snapshot ids.Snapshot
@@ -111,8 +111,9 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		default:
 			continue
 		}
-		if ticket := tx.DeleteSnapshotRow(s, d.Intent); ticket != 0 {
-			toClear = append(toClear, Deleting{d.ID, ticket})
+		intent := tx.DeleteSnapshotRow(s, d.Intent)
+		if intent != 0 {
+			toClear = append(toClear, Deleting{d.ID, intent})
 			continue
 		}
 		deleted++

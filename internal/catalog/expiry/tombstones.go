@@ -21,7 +21,7 @@ func dueTombstones(v *schema.View, state *schema.State, limit int, overdue int64
 	return keys, due
 }
 
-// PrefetchTombstones is PreparePin for Forget.
+// PrefetchTombstones reads the rows that ForgetTombstones will read, so that they are cached.
 func PrefetchTombstones(c catalog.Committed, limit int, overdue int64) {
 	state := c.State()
 	_, due := dueTombstones(c.View, &state, limit, overdue)
@@ -47,7 +47,7 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 			tx.DeleteRow(schema.SnapshotKey(serial))
 		}
 		for _, serial := range t.Layers {
-			// It may have been adopted as an orphan since.
+			// The row may have been condemned again since, for an orphan object.
 			if l, found := tx.LayerOrLink(serial); found && l.State == schema.Deleted {
 				tx.DeleteRow(schema.LayerKey(serial))
 			}

@@ -12,9 +12,10 @@ import (
 // CheckPage checks up to limit rows of any table, starting after a key, or at
 // the first if it is nil. It returns the keys of the rows that disagree with
 // others, and the last key seen, or nil at the end. On a live shard a
-// disagreement may be an accident of timing, so Audit must confirm it in a Tx.
+// disagreement may be an accident of timing, so CheckRow must confirm it in a Tx.
 func CheckPage(v *schema.View, after []byte, limit int) (suspects [][]byte, last []byte) {
-	const firstKey, endKey = " ", "\x7f"
+	const firstKey = " "
+	const endKey = "\x7f"
 	from := schema.Key(firstKey)
 	if after != nil {
 		from = schema.Key(bytes.Clone(after)).Tag(0)
@@ -97,8 +98,8 @@ func checkLayer(v *schema.View, l schema.Layer) string {
 	case l.Depth != parent.Depth+1:
 		return fmt.Sprintf("%v has the wrong depth", l.ID)
 	}
-	// Timing can break a chain that is read outside the order, so these reads
-	// get a view of their own.
+	// A chain that is read outside a decision can look broken because of concurrent changes.
+	// That must not fail the caller's view, so these reads get a view of their own.
 	again := schema.Layer{ID: l.ID, Depth: l.Depth}
 	check := schema.NewView(v.Shard, errorForwarder{v.Reader, v})
 	check.CopyAncestors(&again, parent)
@@ -108,7 +109,8 @@ func checkLayer(v *schema.View, l schema.Layer) string {
 	return ""
 }
 
-// errorForwarder tells a view of the reads that fail, which are no finding.
+// An errorForwarder passes the engine's read errors on to another view. A failed read must fail
+// the whole check, and must not be reported as an inconsistent row.
 type errorForwarder struct {
 	engine.Reader
 	to *schema.View

@@ -45,7 +45,8 @@ const whyOrphan = "the object was in the bucket, and its layer was already gone"
 func DeletionOf(l *schema.Layer) Deletion {
 	d := Deletion{ID: l.ID, Size: l.Spec.Size, Why: "no reason was recorded"}
 	if l.End != nil {
-		d.At, d.Why = l.End.At, reasonText(l.End.Why, l.ID.Shard)
+		d.At = l.End.At
+		d.Why = reasonText(l.End.Why, l.ID.Shard)
 	} else if l.Orphan {
 		d.Why = whyOrphan
 	}
@@ -67,7 +68,8 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 	from := schema.Table(schema.TableTombstone).Serial(after.Due).Serial(after.Serial + 1)
 	v.Fail(v.Reader.Scan(from, schema.Table(schema.TableTombstone).End(), func(k, data []byte) bool {
 		var t schema.Tombstones
-		if v.DecodeRow(k, data, &t) && t.At >= since {
+		decoded := v.DecodeRow(k, data, &t)
+		if decoded && t.At >= since {
 			batches = append(batches, t)
 		}
 		limit -= len(t.Layers) + len(t.Snapshots)
@@ -85,7 +87,7 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 		for _, serial := range t.Layers {
 			l, _ := v.LayerOrLink(serial)
 			d := DeletionOf(&l)
-			if l.Orphan && d.At != t.At { // the row tells of the layer's first deletion
+			if l.Orphan && d.At != t.At { // The row describes the layer's first deletion, not this one.
 				d.Size = 0
 				d.Why = whyOrphan
 			}
@@ -104,7 +106,8 @@ func dueBefore(v *schema.View, since int64) uint64 {
 	first := v.State().ForgottenTo
 	n := sort.Search(latest, func(i int) bool {
 		t := schema.Tombstones{At: since}
-		v.Scan(schema.Table(schema.TableTombstone).Serial(first+uint64(i)), schema.Table(schema.TableTombstone).End(), 1, func(k schema.Key, data []byte) { v.DecodeRow(k, data, &t) })
+		from := schema.Table(schema.TableTombstone).Serial(first + uint64(i))
+		v.Scan(from, schema.Table(schema.TableTombstone).End(), 1, func(k schema.Key, data []byte) { v.DecodeRow(k, data, &t) })
 		return t.At >= since
 	})
 	return first + uint64(max(n-1, 0))

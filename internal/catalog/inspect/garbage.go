@@ -12,9 +12,9 @@ type Garbage map[uint64]bool
 
 // Trace adds a leaf to the garbage, with every ancestor that only garbage
 // keeps, and returns the layers that it added.
-func Trace(v *schema.View, tip uint64, garbage Garbage) []schema.Layer {
+func Trace(v *schema.View, leaf uint64, garbage Garbage) []schema.Layer {
 	var added []schema.Layer
-	for serial := tip; serial != 0 && !garbage[serial] && onlyKeptBy(v, serial, garbage); {
+	for serial := leaf; serial != 0 && !garbage[serial] && onlyKeptBy(v, serial, garbage); {
 		l, found := v.LayerOrLink(serial)
 		if !found {
 			break
@@ -28,9 +28,9 @@ func Trace(v *schema.View, tip uint64, garbage Garbage) []schema.Layer {
 
 func onlyKeptBy(v *schema.View, serial uint64, garbage Garbage) bool {
 	only := true
-	keepers := schema.Table(schema.TableReference).Serial(serial)
-	v.Fail(v.Reader.Scan(keepers, keepers.End(), func(k, _ []byte) bool {
-		only = len(k) > len(keepers) && k[len(keepers)] == schema.ByChild && garbage[schema.Key(k).LastSerial()]
+	references := schema.Table(schema.TableReference).Serial(serial)
+	v.Fail(v.Reader.Scan(references, references.End(), func(k, _ []byte) bool {
+		only = len(k) > len(references) && k[len(references)] == schema.ByChild && garbage[schema.Key(k).LastSerial()]
 		return only
 	}))
 	if held := schema.Table(schema.TableHeld).Serial(serial); only {

@@ -19,7 +19,7 @@ func StoredKeys(v *schema.View, after uint64, limit int) (found []StoredKey, nex
 	v.Scan(schema.SnapshotKey(after+1), schema.Table(schema.TableSnapshot).End(), limit, func(k schema.Key, data []byte) {
 		s := schema.Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}
 		if !schema.Decode(data, &s) {
-			s.Key = "" // Audit reports the damage
+			s.Key = "" // CheckPage reports the damage.
 		}
 		snapshots = append(snapshots, s)
 	})
@@ -28,7 +28,7 @@ func StoredKeys(v *schema.View, after uint64, limit int) (found []StoredKey, nex
 			continue
 		}
 		head, err := v.Layer(s.Head)
-		if err == nil && head.State.Usable() { // or the snapshot has been deleted just now
+		if err == nil && head.State.Usable() { // Otherwise the snapshot has just been deleted.
 			found = append(found, StoredKey{Snapshot: s.ID, Wrapped: s.Key, Check: head.Spec.KeyCheck()})
 		}
 	}

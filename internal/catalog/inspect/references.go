@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// These reads explain the catalog to people. They take no turn in the order,
+// These reads explain the catalog to people. They run outside any decision,
 // so they may span many commits, and nothing is decided by them.
 
 // References are the references to one layer.
@@ -52,7 +52,9 @@ func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
 	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))
 	addChildren(schema.Table(schema.TableDyingChild).Serial(id.Serial))
 	for _, serial := range serials(schema.Table(schema.TableHeld).Serial(id.Serial)) {
-		if h := (schema.Hold{ID: ids.Hold{Holder: schema.LinkHolder, Serial: serial}}); v.Get(schema.HoldKey(h.ID), &h) {
+		h := schema.Hold{ID: ids.Hold{Holder: schema.LinkHolder, Serial: serial}}
+		ofLink := v.Get(schema.HoldKey(h.ID), &h)
+		if ofLink {
 			k.Links = append(k.Links, h.Token.Shard())
 		} else {
 			k.Holds = append(k.Holds, serial)
@@ -84,11 +86,14 @@ func Suspects(v *schema.View) (numbers []uint32) {
 	return numbers
 }
 
-// HoldersByNumber leaves out numbers that were never issued. It runs on shard 0.
+// HoldersByNumber reads holders, and leaves out numbers that were never issued. It runs on shard
+// 0.
 func HoldersByNumber(v *schema.View, numbers []uint32) (found []schema.Holder) {
 	secret := []byte(v.State().Secret)
 	for _, number := range numbers {
-		if h := (schema.Holder{}); v.Get(schema.Table(schema.TableHolder).Holder(number), &h) {
+		var h schema.Holder
+		issued := v.Get(schema.Table(schema.TableHolder).Holder(number), &h)
+		if issued {
 			h.ID = ids.SignHolder(secret, h.ID.Home, number)
 			h.Watch, h.Watched = v.Watched(number)
 			found = append(found, h)

@@ -11,7 +11,7 @@ const (
 )
 
 // SharedLayers says how many of a chain's first layers other snapshots use too.
-// It is only a hint for merging, so it takes no turn in the order. When in doubt
+// It is only a hint for merging, so it runs outside any decision. When in doubt
 // it answers high, as it does for layers on other shards.
 //
 // Holds do not count, and so neither does a branch that a merge has left behind.

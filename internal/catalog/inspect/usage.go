@@ -33,7 +33,7 @@ func RecountUsage(v *schema.View) (problems []string) {
 	return problems
 }
 
-// recountRow returns the stored bytes of the row's layer, if it is one. Damaged rows are left to AuditPage.
+// recountRow returns the stored bytes of the row's layer, if it is one. Damaged rows are left to CheckPage.
 func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []byte) (storedBytes int64) {
 	switch k[0] {
 	case schema.TableLayer:

@@ -15,8 +15,8 @@ type Query struct {
 	Limit     int
 }
 
-// FindSnapshots lists them in the order of publication. If there may be more, it
-// returns the After of the next page, even if this one is short.
+// FindSnapshots lists the snapshots that match a query, in the order of publication. If there may
+// be more, it returns the After of the next page, even if this page is short.
 func FindSnapshots(v *schema.View, q Query) (found []schema.Snapshot, next uint64) {
 	var serials []uint64
 	if len(q.Labels) > 0 {
@@ -27,14 +27,15 @@ func FindSnapshots(v *schema.View, q Query) (found []schema.Snapshot, next uint6
 		})
 	}
 	if len(serials) > q.Limit {
-		serials, next = serials[:q.Limit], serials[q.Limit-1]
+		serials = serials[:q.Limit]
+		next = serials[q.Limit-1]
 	}
 	labelBytes := 0
 	for i, serial := range serials {
 		if labelBytes >= schema.MaxPageBytes {
 			return found, serials[i-1]
 		}
-		// The index has only hashes, and outside the order it may be out of date.
+		// The index has only hashes, and outside a decision it may be out of date.
 		s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
 		for _, l := range s.Labels {
 			labelBytes += len(l.Name) + len(l.Value)
@@ -47,9 +48,9 @@ func FindSnapshots(v *schema.View, q Query) (found []schema.Snapshot, next uint6
 	return found, next
 }
 
-// intersect seeks in each label's index in turn, to where the last one got. So
-// the rarest label sets the cost, whichever that is. It finds one more serial
-// than the limit, or says where its seeks ran out.
+// intersect finds the serials that are in the index of every label. It seeks in each index in
+// turn to the furthest serial seen so far, so the cost depends on the rarest label. It finds one
+// more serial than the limit, or else says where it stopped because it had used up its seeks.
 func intersect(v *schema.View, q Query) (serials []uint64, stoppedAt uint64) {
 	const spareSeeks = 2048
 	indexes := make([]schema.Key, len(q.Labels))

@@ -13,10 +13,17 @@ import (
 // A name always points to a snapshot that is not deleted (I11). Names live on
 // shard 0 and snapshots anywhere, so naming and deleting each take three steps:
 //
-//	naming                            deleting a snapshot that has an intent
-//	0: issue an intent                 S: read its intent
-//	S: stamp the snapshot with it     0: refuse if named, or void that intent
-//	0: set the name, unless voided    S: delete it, unless prepared since
+// To name a snapshot:
+//
+//  1. Shard 0 records an intent, which has a new serial (Set returns NeedPrepare).
+//  2. The snapshot's shard notes that intent on the snapshot (Prepare).
+//  3. Shard 0 commits the name, unless the intent has been cancelled (Set again).
+//
+// To delete a snapshot that has been prepared:
+//
+//  1. The snapshot's shard reads its latest intent (catalog.Tx.DeleteSnapshot).
+//  2. Shard 0 refuses if the snapshot has a name, and otherwise cancels that intent (Clear).
+//  3. The snapshot's shard deletes it, unless it has been prepared again since.
 //
 // Whichever way they interleave, one sees the other. A snapshot that was never
 // named has no intent, and is deleted in one step without shard 0.
@@ -29,19 +36,20 @@ type Request struct {
 	From *ids.Snapshot // if set, what it must point to now; zero means nothing
 }
 
-// NeedPrepare leaves a Naming undecided until its snapshot's shard has been asked.
+// NeedPrepare leaves a Request undecided until its snapshot's shard has been asked.
 type NeedPrepare struct{ Intent uint64 }
 
 func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agree to the name" }
 
-// Prepared is that shard's answer: the intent, and Stamp's refusal or 0.
+// Prepared is that shard's answer: the intent, and Prepare's refusal or 0.
 type Prepared struct {
 	Intent  uint64
 	Refusal schema.Refusal
 }
 
-// Set returns what the name pointed to before, or zero. It runs on shard 0.
-func Set(tx *catalog.Tx, req Request, stamped Prepared) (ids.Snapshot, error) {
+// Set points a name at a snapshot, or removes it. It returns what the name pointed to before, or
+// zero. It runs on shard 0.
+func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		old, _ := Get(&tx.View, req.Name)
 		if req.From != nil && *req.From != old.Snapshot {
@@ -53,7 +61,7 @@ func Set(tx *catalog.Tx, req Request, stamped Prepared) (ids.Snapshot, error) {
 			}
 		}
 		if req.To.Serial != 0 && !named(&tx.View, req.To) {
-			if err := commitIntent(tx, req, stamped); err != nil {
+			if err := commitIntent(tx, req, prepared); err != nil {
 				return schema.TokenRecord{}, err
 			}
 		}
@@ -70,25 +78,27 @@ func Set(tx *catalog.Tx, req Request, stamped Prepared) (ids.Snapshot, error) {
 	return ids.Snapshot{Shard: rec.Shard, Serial: rec.Serial}, err
 }
 
+// Remove removes a name that this decision has just read.
 func Remove(tx *catalog.Tx, n schema.Name) {
 	tx.DeleteRow(schema.NameKey(n.Name))
 	tx.DeleteRow(schema.NamedKey(n.Snapshot).Text(n.Name))
 	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())
 }
 
-// commitIntent uses up the snapshot's intent, if that is the one it was prepared with.
-func commitIntent(tx *catalog.Tx, req Request, stamped Prepared) error {
+// commitIntent uses up the snapshot's intent, if that is the one that the snapshot was prepared
+// with. Otherwise it makes sure that there is an intent, and returns NeedPrepare.
+func commitIntent(tx *catalog.Tx, req Request, prepared Prepared) error {
 	k := schema.IntentKey(req.To)
-	if stamped.Refusal != 0 {
+	if prepared.Refusal != 0 {
 		tx.DeleteRow(k)
-		return stamped.Refusal
+		return prepared.Refusal
 	}
 	var t schema.Intent
 	if !tx.Get(k, &t) {
 		t = schema.Intent{Serial: tx.NewSerial(), Born: req.Token.UnixMilli()}
 		tx.PutRow(k, &t)
 	}
-	if stamped.Intent != t.Serial {
+	if prepared.Intent != t.Serial {
 		return NeedPrepare{t.Serial}
 	}
 	tx.DeleteRow(k)
@@ -96,10 +106,10 @@ func commitIntent(tx *catalog.Tx, req Request, stamped Prepared) error {
 }
 
 // Prepare notes on a snapshot that it may get a name under this intent.
-func Prepare(tx *catalog.Tx, id ids.Snapshot, ticket uint64) error {
+func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 	s, err := tx.Snapshot(id)
-	if err == nil && ticket > s.Intent {
-		s.Intent = ticket
+	if err == nil && intent > s.Intent {
+		s.Intent = intent
 		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	}
 	return err
@@ -118,12 +128,14 @@ func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
 	return nil
 }
 
-// ExpireIntents voids those of up to limit intents whose requests have expired.
-// Voiding is always safe, because a Naming then starts again.
+// ExpireIntents looks at up to limit intents, and cancels those whose requests have expired.
+// Cancelling is always safe, because the request then starts again from its first step.
 func ExpireIntents(tx *catalog.Tx, limit int) {
 	var old []schema.Key
 	tx.Scan(schema.Table(schema.TableIntent), schema.Table(schema.TableIntent).End(), limit, func(k schema.Key, data []byte) {
-		if t := (schema.Intent{}); tx.DecodeRow(k, data, &t) && t.Born < tx.State.Horizon {
+		var t schema.Intent
+		decoded := tx.DecodeRow(k, data, &t)
+		if decoded && t.Born < tx.State.Horizon {
 			old = append(old, slices.Clone(k))
 		}
 	})
@@ -132,7 +144,7 @@ func ExpireIntents(tx *catalog.Tx, limit int) {
 	}
 }
 
-// HasIntents reports whether ExpireTickets could have work.
+// HasIntents reports whether ExpireIntents could have work.
 func HasIntents(v *schema.View) bool { return v.Count(schema.Table(schema.TableIntent), 1) > 0 }
 
 func named(v *schema.View, id ids.Snapshot) bool { return v.Count(schema.NamedKey(id), 1) > 0 }

@@ -6,7 +6,7 @@ import (
 )
 
 // This file keeps I16: each snapshot of an encrypted layer, and each holder's hold on
-// one, carries that layer's key. Keys are wrapped and unwrapped outside the order, so
+// one, carries that layer's key. Keys are wrapped and unwrapped outside decisions, so
 // the catalog never sees a bare one. Layers and links carry none, because an encrypted
 // layer has its ancestors' keys in its own bytes.
 
@@ -16,7 +16,8 @@ type OfferedKey struct {
 	Wrapped string
 }
 
-// CheckNewKeys refuses new layers unless the last one's key is offered, and opens them all.
+// CheckNewKeys refuses new layers unless the request offers the last one's key, and that key
+// opens the whole chain. It does not if a layer in the clear is stacked on an encrypted one.
 func CheckNewKeys(v *schema.View, specs []schema.Spec, offered OfferedKey, parent schema.Layer) error {
 	encryptedBelow := v.SpecAt(parent).KeyCheck() != ""
 	for _, spec := range specs {

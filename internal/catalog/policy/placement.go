@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	// popular is how many children make a parent share the next ones out.
+	// A parent with this many children has its next ones spread over the shards.
 	popular = 8
 
-	// Shards whose backlogs are below idle have time for a second commit, so
-	// they share evenly. Otherwise it takes a reason (journal/forwarding.md): so
-	// many times the other shard's backlog, or so many times its layers.
-	idle           = 4
-	busier, bigger = 1.3, 2
+	// Forwarding costs a second commit. Shards whose backlogs are below idle can afford
+	// that, so they share evenly. Otherwise a shard forwards only if it has busier times the
+	// other shard's backlog, or bigger times its layers (journal/forwarding.md).
+	idle   = 4
+	busier = 1.3
+	bigger = 2
 
 	// A shard that has said nothing for this many milliseconds may be down.
 	loadLife = 3000
@@ -38,8 +39,9 @@ func ChooseShard(tx *schema.Tx, token ids.Token, parent schema.Layer) ids.Shard 
 	return to
 }
 
-// worthForwarding needs recent word that the other shard is well. A forward is
-// recorded under its token, so a request that is sent to a dead shard waits for it.
+// worthForwarding reports whether another shard is healthy and should take some of the load. It
+// needs a recent report, because a forward is recorded under its token, so a request that is sent
+// to a dead shard has to wait for that shard.
 func worthForwarding(tx *schema.Tx, to ids.Shard) bool {
 	there, known := tx.State.Cache.Loads[to]
 	if !known || !fresh(tx, there) {
@@ -57,7 +59,7 @@ func isPopular(tx *schema.Tx, parent uint64) bool {
 	return *known == parent
 }
 
-// HasManyChildren reports whether a layer is popular enough to share its next children out.
+// HasManyChildren reports whether a layer is popular enough to have its next children spread over the shards.
 func HasManyChildren(v *schema.View, parent ids.Layer) bool {
 	return v.Count(schema.Table(schema.TableReference).Serial(parent.Serial).Tag(schema.ByChild), popular) == popular
 }

@@ -65,12 +65,14 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot.Negated())
 }
 
+// IndexExpiry lists a snapshot under its time of expiry, if it has one.
 func IndexExpiry(tx *schema.Tx, s *schema.Snapshot) {
 	if s.Expires != 0 {
 		tx.PutKey(schema.ExpiryKey(s.Expires, s.ID.Serial))
 	}
 }
 
+// UnindexExpiry undoes IndexExpiry.
 func UnindexExpiry(tx *schema.Tx, s *schema.Snapshot) {
 	if s.Expires != 0 {
 		tx.DeleteRow(schema.ExpiryKey(s.Expires, s.ID.Serial))

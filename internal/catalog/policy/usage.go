@@ -87,6 +87,7 @@ func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 	}
 }
 
+// These are what a snapshot, a name and a holder count as.
 var (
 	OneSnapshot = tenants.Amounts{tenants.Snapshots: 1}
 	OneName     = tenants.Amounts{tenants.Names: 1}

@@ -55,7 +55,8 @@ func ImportState(batch *engine.Batch, stored []byte, generation int, records []s
 		s.Reconcile.After = 0
 		accept(&s, records)
 	}
-	s.Ownership.ColdStart = 0 // the new cluster may give its first the same name as the old one's last
+	// The new cluster may give its first cold start the same name as the old cluster's last.
+	s.Ownership.ColdStart = 0
 	s.Save(batch)
 	return nil
 }

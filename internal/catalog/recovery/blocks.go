@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// TakeHolders goes on to a block that has just been claimed.
+// TakeHolders moves on to a block of holder numbers that has just been claimed in the bucket.
 func TakeHolders(tx *catalog.Tx, block uint32) {
 	if lowest, due := tx.State.WantsHolders(); due && block >= lowest {
 		tx.State.LastHolder = uint32(min(uint64(block)*schema.HolderBlock, math.MaxUint32))

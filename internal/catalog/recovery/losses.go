@@ -13,9 +13,9 @@ import (
 // A sealed layer whose object cannot be found is *missing*, and so is a link's parent
 // that its own shard cannot serve.
 
-// NoteObject takes an object that the store has, and that had no row or only a
-// tombstone. If this history issued its ID, its layer was deleted and an upload has
-// landed late, so it is condemned as an orphan. Any other object is unaccounted for.
+// NoteObject handles an object that the store has, and that had no row or only a tombstone. If
+// this history issued its ID, its layer was deleted and an upload has landed late, so it is
+// condemned as an orphan object. Any other object is unaccounted for.
 func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	l, found := tx.LayerOrLink(id.Serial)
 	switch {
@@ -34,7 +34,8 @@ func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	return true
 }
 
-// adoptOrphan condemns an object as an orphan, which counts against no parent.
+// adoptOrphan writes a condemned row for an orphan object, so that it is deleted like any layer.
+// The row does not count as the child of any parent.
 func adoptOrphan(tx *catalog.Tx, l schema.Layer) {
 	l.Orphan = true
 	tx.CondemnRow(l, tx.Env.Now)
@@ -43,7 +44,7 @@ func adoptOrphan(tx *catalog.Tx, l schema.Layer) {
 // Unaccounted reports whether an object is already known to be unaccounted for.
 func Unaccounted(v *schema.View, id ids.Layer) bool { return v.Has(schema.UnaccountedKey(id.Serial)) }
 
-// ReportMissing takes the store's word that a layer's object is not there. It
+// ReportMissing records that a layer's object is not there. It
 // reports whether the layer is still sealed, so that the object should be.
 func ReportMissing(tx *catalog.Tx, id ids.Layer) bool { return report(tx, id, schema.Finding{}) }
 
@@ -79,18 +80,18 @@ func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	if f.Alarm {
 		tx.State.Losses.LastAlarm = id
 	} else {
-		noteChange(tx) // links to its descendants must hear of it
+		noteChange(tx) // Another round must tell the shards that have links to its descendants.
 	}
 }
 
-// ReportSeen takes the news that a missing layer's object has been seen.
+// ReportSeen records that a missing layer's object has been seen.
 func ReportSeen(tx *catalog.Tx, id ids.Layer) {
 	if !Damaged(&tx.View, id) {
 		tx.UnmarkMissing(id)
 	}
 }
 
-// ReportIntact takes the news that a layer's bytes have been read, and are right.
+// ReportIntact records that a layer's bytes have been read, and are right.
 func ReportIntact(tx *catalog.Tx, id ids.Layer) { tx.UnmarkMissing(id) }
 
 // Damaged reports whether a layer is missing because its bytes could not be read.
@@ -127,7 +128,7 @@ func dismissAlarms(tx *catalog.Tx) {
 
 // FoundBefore returns the serial with which an operator can accept the findings so far.
 // It is 0 while another history may be using the same serials. It is also 0 until the
-// shard is recovered, since old disks may have marked links whose parents are whole again.
+// shard has recovered, since old disks may have marked links whose parents are whole again.
 func FoundBefore(s *schema.State) uint64 {
 	if s.Serving() != nil || s.Recovery.Recovering() {
 		return 0
@@ -141,9 +142,10 @@ func Showed(s *schema.State, foundBefore uint64) bool {
 	return schema.BlockOf(foundBefore) == s.Serials.Block()
 }
 
-// AcceptLoss gives up the findings that were made before a serial, among about limit
-// from a key on. A missing layer is dropped with all that rests on it, and an object
-// that is unaccounted for is condemned. It returns where to go on, or nil at the end.
+// AcceptLoss carries out an operator's acceptance of the findings that were made before a serial.
+// It looks at about limit of them, from a key on. A missing layer is dropped with everything that
+// depends on it, and an object that is unaccounted for is condemned. It returns the key to go on
+// from, or nil at the end.
 func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []byte) {
 	if len(from) == 0 {
 		from = schema.Table(schema.TableMissing)

@@ -62,7 +62,7 @@ func NoteColdStart(tx *catalog.Tx, coldStart uint64) {
 	if o := &tx.State.Ownership; o.ColdStart != coldStart {
 		o.ColdStart = coldStart
 		doubtHistory(tx.State)
-		if !tx.State.Recovery.Recovering() { // a recovery does more than the search
+		if !tx.State.Recovery.Recovering() { // A recovery makes the search unnecessary.
 			o.Searching = true
 			o.Unissued = cmp.Or(o.Unissued, tx.State.NextSerial())
 		}
@@ -74,7 +74,8 @@ func doubtHistory(s *schema.State) {
 	o := &s.Ownership
 	o.Unchecked = true
 	o.Waiting = true
-	o.Wait = schema.Wait{Number: o.Wait.Number + 1} // these disks may be a copy of some that have waited
+	// The wait starts afresh, because these disks may be a copy of some that have already waited.
+	o.Wait = schema.Wait{Number: o.Wait.Number + 1}
 	o.StartedAt = o.Number
 	s.Serials.Inherited = true
 	s.Serials.Claimed = false
@@ -89,11 +90,14 @@ func TakeOver(tx *catalog.Tx, values []string) {
 }
 
 func accept(s *schema.State, values []string) {
-	s.LastHolder |= schema.HolderBlock - 1 // even an empty catalog may be following one that issued some
+	// Skip the rest of this block of holder numbers. Even if this catalog is empty, the
+	// history that it replaces may have issued them.
+	s.LastHolder |= schema.HolderBlock - 1
 	s.Ownership.Foreign = false
 	s.Ownership.Accepted = strings.Join(values, "\n") + "\n"
 }
 
+// accepts reports whether an operator has taken over exactly this value in a bucket.
 func accepts(o *schema.Ownership, bucket int, value string) bool {
 	lines := slices.Collect(strings.Lines(o.Accepted))
 	return bucket < len(lines) && lines[bucket] == value+"\n"
@@ -127,7 +131,9 @@ type RecordWrite struct {
 // and may be replaced, it prepares the next value.
 func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	o := &tx.State.Ownership
-	var absent, old, stale bool
+	var absent bool // Some bucket has no record, and no operator has accepted that.
+	var old bool    // Some record is from before this start, and its writer may still be running.
+	var stale bool  // Some bucket has an older record than one that it has confirmed.
 	for bucket, value := range read.Values {
 		if value == "" {
 			absent = absent || !accepts(o, bucket, value)
@@ -162,7 +168,7 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	}
 	if !absent {
 		if !o.Founded {
-			o.Wait.Poll = schema.Poll{} // it has had no pins repeated so far
+			o.Wait.Poll = schema.Poll{} // No pins were repeated to it before it was founded.
 		}
 		o.Founded = true
 		o.Unchecked = false
@@ -188,10 +194,11 @@ func inHistory(tx *catalog.Tx, r Record) bool {
 	return tx.Get(schema.EpochKey(r.Epoch), &last) && r.Number <= last.To
 }
 
-// RecordWritten takes the news that every bucket has accepted a write.
+// RecordWritten records that every bucket has accepted a write. It returns the proof that allows
+// what was condemned before that write was prepared to be deleted.
 func RecordWritten(tx *catalog.Tx, w RecordWrite) catalog.Covered {
 	o := &tx.State.Ownership
-	if w.Number <= o.StartedAt { // an operator has taken over since it was prepared
+	if w.Number <= o.StartedAt { // An operator has taken over since the write was prepared.
 		return catalog.Covered{}
 	}
 	o.Founded = true

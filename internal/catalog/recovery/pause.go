@@ -22,7 +22,8 @@ func PauseForOperator(tx *catalog.Tx, reason string) {
 	s.Paused = cmp.Or(s.Paused, reason)
 }
 
-// addPause keeps the earlier reasons, since whoever ends one of them ends all.
+// addPause adds a reason to the earlier ones. One resume ends them all, so the operator must see
+// them all.
 func addPause(s *schema.State, reason string) {
 	if s.Paused == "" {
 		s.Paused = reason

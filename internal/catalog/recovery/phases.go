@@ -8,8 +8,8 @@ import (
 
 // A restore, a forced start or the loss of a majority's disks takes a shard back in
 // time, and leaves the bucket and the other shards where they were. So it grants
-// nothing until it is recovered, and deletes nothing until an operator says so (I12).
-// This file has the phases, and mend.go the work.
+// nothing until it has recovered, and deletes nothing until an operator says so (I12).
+// This file has the phases, and repair.go the work.
 
 const (
 	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
@@ -19,8 +19,9 @@ const (
 	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
 )
 
-// EnterEra takes the shard back in time, once for each of the engine's eras. Their
-// count outlives any crash, so whichever arbiter first commits does it.
+// EnterEra starts a recovery once for each of the engine's eras. The engine begins a new era at
+// each forced start or loss of a majority's disks. The era's number survives any crash, so the
+// first arbiter that commits in it starts the recovery.
 func EnterEra(tx *catalog.Tx, era uint64) {
 	if k := schema.Table(schema.TableEra).Serial(era); era != 0 && !tx.Has(k) {
 		tx.PutKey(k)
@@ -32,7 +33,7 @@ func EnterEra(tx *catalog.Tx, era uint64) {
 func goBack(tx *catalog.Tx, pause string) {
 	s := tx.State
 	doubtHistory(s)
-	endSearch(&s.Ownership) // a recovery does more
+	endSearch(&s.Ownership) // A recovery makes the search unnecessary.
 	enterPhase(tx, schema.PhaseScanning, pause)
 	s.Recovery.Before = s.NextSerial()
 	s.Reconcile.After = 0
@@ -42,7 +43,7 @@ func goBack(tx *catalog.Tx, pause string) {
 	}
 }
 
-// enterPhase stops grants and deletion.
+// enterPhase moves the recovery to a phase, and pauses deletion.
 func enterPhase(tx *catalog.Tx, p schema.Phase, pause string) {
 	s := tx.State
 	s.Recovery.Phase = p
@@ -50,32 +51,34 @@ func enterPhase(tx *catalog.Tx, p schema.Phase, pause string) {
 	addPause(s, pause)
 }
 
+// noteChange gives the recovery a new version, so that the present round cannot be the last.
 func noteChange(tx *catalog.Tx) { tx.State.Recovery.Version = tx.NewSerial() }
 
 // MayScan reports whether a recovering shard may look for its layers. It must have
 // written its record first, or the history before it could still be deleting (I15).
 func MayScan(s *schema.State) bool { return s.Serving() == nil && !s.Ownership.Waiting }
 
-// NoteGoingBack takes the news that some shard has gone back in time.
+// NoteGoingBack records that some shard has gone back in time.
 func NoteGoingBack(tx *catalog.Tx) {
 	if !tx.State.Recovery.GoneBack() {
 		noteChange(tx)
 	}
 }
 
-// NoteLostCommits takes the news that the search after a cold start has found a trace of
-// commits that the record never named. Deletion waits for an operator, as after a recovery.
-// Those commits could delete nothing, so the shard has no layers to look for and grants on.
+// NoteLostCommits records that the search after a cold start has found a trace of commits that
+// the ownership record never named. Deletion waits for an operator, as after a recovery. Those
+// commits cannot have deleted anything, so the shard need not scan the bucket, and it goes on
+// granting.
 func NoteLostCommits(tx *catalog.Tx) {
 	if !tx.State.Recovery.NotResumed() {
 		enterPhase(tx, schema.PhaseRecovered, forgottenPause)
 	}
 }
 
-// NoteBrokenLink takes the news that another shard has a live link to a parent here which
-// is not whole. A link is live only once its parent is sealed, so a parent that is open
-// or was never issued shows that this shard has lost commits. Anything else is the loss
-// of another shard: of the link's, which has a link back that it had released, or of one above.
+// NoteBrokenLink handles another shard's live link to a parent here whose chain is not whole. A
+// link becomes live only once its parent is sealed. So if the parent is open or was never issued,
+// this shard has lost commits. In any other case a different shard has: either the link's shard
+// has forgotten that it released the link, or the shard of an ancestor has lost that ancestor.
 func NoteBrokenLink(tx *catalog.Tx, parent ids.Layer) {
 	l, found := tx.LayerOrLink(parent.Serial)
 	if found && l.State == schema.Open || !tx.WasIssued(parent.Serial) {
@@ -91,20 +94,22 @@ func FinishScan(tx *catalog.Tx) {
 	}
 }
 
-// FinishRepair lets the shard grant, unless it has changed since the caller
-// saw a whole round of passes change nothing anywhere.
-func FinishRepair(tx *catalog.Tx, stamp uint64) {
-	if r := &tx.State.Recovery; r.Phase == schema.PhaseRepairing && r.Version == stamp {
+// FinishRepair lets the shard grant again. The caller has seen a whole round of passes change
+// nothing on any shard, and passes this shard's version from that round. If the version has
+// changed since, nothing happens.
+func FinishRepair(tx *catalog.Tx, version uint64) {
+	if r := &tx.State.Recovery; r.Phase == schema.PhaseRepairing && r.Version == version {
 		r.Phase = schema.PhaseRecovered
 	}
 }
 
-// End returns why the collector may not be resumed, if it may not.
+// End ends a recovery so that the collector can be resumed, or returns why it cannot end yet.
 func End(tx *catalog.Tx, restoreAccepted bool) error {
 	r := &tx.State.Recovery
 	if r.Recovering() {
 		return r.Err()
-	} else if r.Restored && !restoreAccepted {
+	}
+	if r.Restored && !restoreAccepted {
 		return schema.ErrRestored
 	}
 	*r = schema.Recovery{Version: r.Version}
@@ -117,7 +122,7 @@ type LinkHold struct {
 	ID ids.Hold
 }
 
-// LinkHolds lists them, oldest first.
+// LinkHolds lists the holds of other shards' links, oldest first.
 func LinkHolds(v *schema.View, after uint64, limit int) (found []LinkHold) {
 	for _, h := range v.Holds(schema.LinkHolder, after, limit) {
 		found = append(found, LinkHold{catalog.LinkPin{Parent: h.Layer, Token: h.Token}, h.ID})
@@ -159,9 +164,13 @@ func Supersede(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 
 // Holding lists the holders that have holds here.
 func Holding(v *schema.View, after uint32, limit int) (holders []uint32) {
-	for len(holders) < limit && v.Scan(schema.Table(schema.TableHold).Holder(after).End(), schema.Table(schema.TableHold).End(), 1, func(k schema.Key, _ []byte) {
-		after = k.HolderAt(1)
-	}) > 0 {
+	for len(holders) < limit {
+		from := schema.Table(schema.TableHold).Holder(after).End()
+		next := v.Keys(from, schema.Table(schema.TableHold).End(), 1)
+		if len(next) == 0 {
+			break
+		}
+		after = next[0].HolderAt(1)
 		holders = append(holders, after)
 	}
 	return holders

@@ -13,27 +13,29 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Recovering is rounds of passes over every shard, until a whole round changes
-// nothing (I12). In a pass a shard drops all that rests on a layer whose loss an
-// operator has accepted, and reminds the others of all that it counts on them for. Each step is right
-// whenever it is taken, so shards that have lost nothing go on granting.
+// Repair goes in rounds, in each of which every shard makes one pass, until a whole round
+// changes nothing (I12). In a pass, a shard drops everything that depends on a layer whose
+// loss an operator has accepted. It also sends the other shards its links' pins, its names'
+// intents and its fences again, in case they have lost them. Each step is correct whenever
+// it is taken, so shards that have lost nothing go on granting.
 // Dropping a row deletes no object. journal/forced-start.md has the cases.
 
-// A pass goes through these, in this order.
+// A pass goes through these tables, in this order.
 var repairedTables = []byte{schema.TableLinkTo, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
 
 // A RepairPage is what one step of a pass must tell or ask other shards.
 type RepairPage struct {
 	Links  []catalog.LinkPin
 	Named  []ids.Snapshot
-	Intent uint64 // to stamp those with; it is above any that a deletion has cleared
+	Intent uint64 // to prepare those snapshots with; it is above any that a deletion has cleared
 	Fenced []uint32
 
 	Lost []ids.Snapshot // dropped in this step
 	Next []byte         // where the pass goes on, or nil at its end
 }
 
-// Repair repairs about limit rows from a page's Next. Nil starts a pass.
+// Repair takes one step of a pass, over about limit rows. It starts at the previous page's Next,
+// or at the beginning if that is nil.
 func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 	if len(from) == 0 {
 		from = schema.Table(repairedTables[0])
@@ -41,7 +43,8 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 	NoteGoingBack(tx)
 	table := from[0]
 	var keys []schema.Key
-	if table != schema.TableHold || tx.State.Recovery.Recovering() { // or no layer is lost
+	// Only a recovering shard can have holds on lost layers.
+	if table != schema.TableHold || tx.State.Recovery.Recovering() {
 		keys = tx.Keys(from, schema.Table(table).End(), limit)
 	}
 	if len(keys) == limit {
@@ -55,11 +58,12 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 			page.Links = append(page.Links, repairLink(tx, k))
 		case schema.TableLost:
 			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
-			page.Next = schema.Table(schema.TableLost) // until it is empty
+			page.Next = schema.Table(schema.TableLost) // The pass stays in this table until it is empty.
 		case schema.TableHold:
 			repairHold(tx, ids.Hold{Shard: tx.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()})
 		case schema.TableIntent:
-			tx.DeleteRow(k) // its stamp may be lost, and its Naming will start again
+			// The snapshot's shard may have forgotten this intent, so its request must start again.
+			tx.DeleteRow(k) // Cancelling an intent is always safe.
 		case schema.TableNamed:
 			page.Named = append(page.Named, ids.Snapshot{Shard: k.ShardAt(1), Serial: k.SerialAt(1 + 2)})
 		case schema.TableFenced:
@@ -98,8 +102,9 @@ func ParentMissing(v *schema.View, pin catalog.LinkPin) bool {
 	return v.Has(schema.MissingKey(pin.Parent))
 }
 
-// repairLink replaces a token from before the shard went back. In the lost
-// commits its link may have died, and that release may still be on its way.
+// repairLink returns a link's pin, with a new token if the old one is from before the shard went
+// back in time. The link may have died in the lost commits, and the release of its old hold may
+// still be on its way.
 func repairLink(tx *catalog.Tx, k schema.Key) catalog.LinkPin {
 	link, _ := tx.LinkTo(ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
 	if link.Token.Serial() < tx.State.Recovery.Before {
@@ -121,8 +126,7 @@ func linkOf(v *schema.View, pin catalog.LinkPin) (schema.Layer, bool) {
 	return link, found && link.Token == pin.Token
 }
 
-// Relink takes the news that a link's token can get no hold. It gets another,
-// for the next pass.
+// Relink gives a link a new token for the next pass, because its present one can get no hold.
 func Relink(tx *catalog.Tx, pin catalog.LinkPin) {
 	if link, current := linkOf(&tx.View, pin); current {
 		newToken(tx, link)
@@ -150,13 +154,14 @@ func PinOfLink(v *schema.View, parent ids.Layer) (catalog.LinkPin, bool) {
 	return catalog.LinkPin{Parent: parent, Token: link.Token}, found
 }
 
-// lose queues a layer or link, for the pass to drop what rests on it.
+// lose queues a layer or link, so that the pass drops whatever depends on it.
 func lose(tx *catalog.Tx, serial uint64) {
 	tx.PutKey(schema.Table(schema.TableLost).Serial(serial))
 	noteChange(tx)
 }
 
-// drop takes a layer out of its family. If it has an object, that is now an orphan (I6).
+// drop marks a lost layer as deleted, without deleting any object. If it does have one, a later
+// bucket scan finds that as an orphan object (I6).
 func drop(tx *catalog.Tx, l schema.Layer) {
 	if l.ParentRow != 0 {
 		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))
@@ -175,10 +180,10 @@ func drop(tx *catalog.Tx, l schema.Layer) {
 
 // dropDependents drops up to limit snapshots and children of a lost layer, and returns how many.
 func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) int {
-	keepers := schema.Table(schema.TableReference).Serial(lost)
-	keys := tx.Keys(keepers, keepers.End(), limit)
+	references := schema.Table(schema.TableReference).Serial(lost)
+	keys := tx.Keys(references, references.End(), limit)
 	for _, k := range keys {
-		if k[len(keepers)] == schema.ByHead {
+		if k[len(references)] == schema.ByHead {
 			id := ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}
 			tx.DeleteSnapshot(id, math.MaxUint64)
 			page.Lost = append(page.Lost, id)
@@ -187,7 +192,7 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
 			drop(tx, child)
 		}
-		tx.DeleteRow(k) // a damaged row must not keep the pass going for ever
+		tx.DeleteRow(k) // A damaged row must not keep the pass going for ever.
 	}
 	if len(keys) < limit {
 		tx.DeleteRow(schema.Table(schema.TableLost).Serial(lost))
@@ -219,7 +224,7 @@ func Unname(tx *catalog.Tx, gone ids.Snapshot) []schema.Name {
 	return removed
 }
 
-// RecallFence takes a fence that another shard has (I9).
+// RecallFence applies a fence that another shard has, and that this one may have lost (I9).
 func RecallFence(tx *catalog.Tx, holder uint32) {
 	if tx.Shard == 0 {
 		tx.RecordFence(registry.HolderID(tx, holder), "another shard had this fence, and shard 0 had lost it")

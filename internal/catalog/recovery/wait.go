@@ -15,7 +15,7 @@ import (
 //
 // The progress is committed, so a new leader goes on where the last one stopped.
 
-// noteReading takes a reading in which the records were this history's.
+// noteReading advances the wait, after a read in which the records were this history's.
 func noteReading(o *schema.Ownership, read Reading) {
 	if o.Waiting && read.Wait == o.Wait.Number {
 		o.Wait.Time = max(o.Wait.Time, read.Waited)
@@ -28,7 +28,7 @@ func endSearch(o *schema.Ownership) {
 	o.Unissued = 0
 }
 
-// NoteListing takes the result of searching the bucket from a serial on.
+// NoteListing records the result of searching the bucket from a serial on.
 func NoteListing(tx *catalog.Tx, unissued uint64, found bool) {
 	if found {
 		NoteLostCommits(tx)
@@ -38,7 +38,7 @@ func NoteListing(tx *catalog.Tx, unissued uint64, found bool) {
 	}
 }
 
-// AdvancePoll takes the answer of a shard that has repeated pins, or is confirmed. asked is
+// AdvancePoll records the answer of a shard that has repeated pins, or is confirmed. asked is
 // the ownership as it was before the question, nextPage is empty unless that shard has more
 // pins to repeat, and shards is the length of its list.
 func AdvancePoll(tx *catalog.Tx, asked schema.Ownership, nextPage []byte, shards uint32) {

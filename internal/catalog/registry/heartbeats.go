@@ -11,7 +11,7 @@ import (
 // Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
 // which holders send them, and which have stopped. None of it ends a hold (I9).
 
-// Heard takes a holder's first heartbeat, or a suspect's next.
+// Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	err := tx.AdmitHolder(holder)
 	if err == nil {
@@ -21,14 +21,14 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	return err
 }
 
-// Suspect marks a watched holder.
+// Suspect records that a watched holder has stopped sending heartbeats.
 func Suspect(tx *catalog.Tx, holder uint32) {
 	if w, found := tx.Watched(holder); found && w.SuspectSince == 0 {
 		tx.PutRow(schema.WatchedKey(holder), &schema.Watched{SuspectSince: max(tx.Env.Now, 1)})
 	}
 }
 
-// NotFenced notes why a suspect is still one.
+// NotFenced records why a suspect has not been fenced.
 func NotFenced(tx *catalog.Tx, holder uint32, why string) {
 	if w, _ := tx.Watched(holder); w.SuspectSince != 0 && w.NotFenced != why {
 		w.NotFenced = why

@@ -27,7 +27,8 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	}
 	if _, due := tx.State.WantsHolders(); due {
 		return ids.Holder{}, schema.ErrNoBlock
-	} else if tx.State.LastHolder == math.MaxUint32 {
+	}
+	if tx.State.LastHolder == math.MaxUint32 {
 		return ids.Holder{}, errors.New("the repository has run out of holder numbers")
 	}
 	if err := policy.WithinQuota(&tx.Tx, policy.OneHolder, tenants.Host(host)); err != nil {

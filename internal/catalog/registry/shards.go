@@ -21,7 +21,7 @@ func ListShard(tx *catalog.Tx, shard ids.Shard) { LearnShards(tx, int(shard)+1) 
 // LearnShards notes that the list has at least n shards.
 func LearnShards(tx *catalog.Tx, n int) { tx.State.Shards = max(tx.State.Shards, n) }
 
-// Join lets a shard grant.
+// Join makes a shard ready to grant, once it is on the list and has copied the fences.
 func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	s := tx.State
 	s.Ready = true
@@ -38,7 +38,7 @@ func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 // late must not undo a later change. It runs on shard 0.
 func ChangePolicy(tx *catalog.Tx, req catalog.Request, change func(tenants.Tx)) error {
 	return tx.ChangeOnce(req, func() error {
-		if err := tx.MayIssue(); err != nil { // a rule's version must be as unique as an ID
+		if err := tx.MayIssue(); err != nil { // A rule's version must be as unique as an ID.
 			return err
 		}
 		change(tx.Tenants())

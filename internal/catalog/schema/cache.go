@@ -5,9 +5,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Cache is what one arbiter remembers in order to spare its decisions some
-// reads. Each of its arrays is indexed by a number, modulo its size. None can
-// do harm by forgetting, or by keeping what an undone decision put in it.
+// A Cache is what one arbiter remembers in order to spare its decisions some reads. Each of its
+// arrays is indexed by a number, modulo its size. Losing an entry does no harm, and neither does
+// keeping one that an undone decision has added.
 type Cache struct {
 	// admitted has holders that were issued and not fenced.
 	admitted [1 << 15]ids.Holder
@@ -26,27 +26,33 @@ type Cache struct {
 	changed tenants.Changed
 }
 
+// Slot returns the element of one of the cache's arrays that a number maps to.
 func Slot[T any](table []T, n uint64) *T { return &table[n%uint64(len(table))] }
 
+// IsAdmitted reports whether a holder is known to be issued and not fenced.
 func (m *Cache) IsAdmitted(holder ids.Holder) bool {
 	return holder.Number != LinkHolder && *Slot(m.admitted[:], uint64(holder.Number)) == holder
 }
 
+// Admit notes that a holder is issued and not fenced.
 func (m *Cache) Admit(holder ids.Holder) { *Slot(m.admitted[:], uint64(holder.Number)) = holder }
-func (m *Cache) Fenced(holder uint32)    { *Slot(m.admitted[:], uint64(holder)) = ids.Holder{} }
 
+// Fenced undoes Admit.
+func (m *Cache) Fenced(holder uint32) { *Slot(m.admitted[:], uint64(holder)) = ids.Holder{} }
+
+// Deleted notes when a snapshot was deleted, for Outlived.
 func (m *Cache) Deleted(snapshot, nextSerial uint64) {
 	at := Slot(m.deletedAt[:], snapshot)
 	*at = max(*at, nextSerial)
 }
 
-// Outlived reports whether a snapshot is known to be there still, given a hold
-// that it was pinned by.
+// Outlived reports whether a snapshot is known to exist still, given a hold that pinned it. That
+// is so if the hold is from this epoch, and no snapshot in its slot has been deleted since.
 func (m *Cache) Outlived(snapshot, hold uint64) bool {
 	return hold >= max(m.began, *Slot(m.deletedAt[:], snapshot))
 }
 
-// A ShardLoad is how a shard is doing. It only steers place, so it may be wrong.
+// A ShardLoad is how a shard is doing. It affects only placement, so it may be wrong.
 type ShardLoad struct {
 	Shard   ids.Shard
 	Layers  int64
@@ -55,6 +61,7 @@ type ShardLoad struct {
 	Age int64
 }
 
+// A HeardLoad is a ShardLoad, with the uptime of this arbiter at which it was true.
 type HeardLoad struct {
 	ShardLoad
 	At int64 // uptime
@@ -66,7 +73,7 @@ type HorizonPace struct {
 	AdvancedAt   int64 // uptime
 	WatchedFrom  int64 // uptime
 
-	// Each new token since watchedFrom says what the time was at uptime 0.
+	// Each new token since WatchedFrom says what the time was at uptime 0.
 	// This is the earliest of those claims, or 0 if there was none.
 	Earliest int64
 }

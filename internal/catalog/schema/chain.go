@@ -19,6 +19,7 @@ type Entry struct {
 // whatever the shape of its family (journal/key-layout.md).
 const radix = 4
 
+// reach returns how many layers the row at a depth covers, counting itself.
 func reach(depth int) int {
 	n := 1
 	for depth%(n*radix) == 0 {
@@ -38,12 +39,13 @@ func (v *View) Chain(head ids.Layer) []Entry {
 	return chain
 }
 
-// climb fills the end of the chain that ends in l, as much as fits, and
-// returns the serial of the row that has what is above that.
+// climb fills end with the last layers of the chain that ends in l. It returns the serial of the
+// row that has the layers above those.
 func (v *View) climb(l Layer, end []Entry) (next uint64) {
 	top := int(l.Depth) - len(end) // end[i] is at depth top+i+1
 	for depth := int(l.Depth); depth > top && v.err == nil; {
-		if l.IsLink { // it has every layer above it, and its depth is that of its parent
+		if l.IsLink {
+			// A link has copies of every layer above it, and its depth is that of its parent.
 			if all := l.copies(int(l.Depth), v); l.State == Sealed && depth <= len(all) {
 				copy(end, all[top:depth])
 				return l.ID.Serial
@@ -71,7 +73,7 @@ func (l *Layer) next() uint64 {
 	return l.Skip
 }
 
-// CopyAncestors gives a new layer its copies.
+// CopyAncestors gives a new layer the copies of ancestors that its depth calls for.
 func (v *View) CopyAncestors(l *Layer, parent Layer) {
 	if n := reach(int(l.Depth)) - 1; n > 0 {
 		entries := make([]Entry, n)
@@ -80,7 +82,8 @@ func (v *View) CopyAncestors(l *Layer, parent Layer) {
 	}
 }
 
-// The copies stay encoded in the row, because most of its readers ignore them.
+// SetCopies stores copies of ancestors in a row. They stay encoded, because most readers ignore
+// them.
 func (l *Layer) SetCopies(entries []Entry) {
 	c := codec{data: make([]byte, 0, 48*len(entries))}
 	l.codeCopies(&c, entries)

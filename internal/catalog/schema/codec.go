@@ -18,12 +18,14 @@ type codec struct {
 	damaged bool
 }
 
+// Encode returns a row as it is stored.
 func Encode(r row) []byte {
 	c := codec{data: make([]byte, 0, 64)}
 	r.fields(&c)
 	return c.data
 }
 
+// Decode fills a row from its stored form, and reports whether that was intact.
 func Decode(data []byte, r row) bool {
 	c := codec{data: data, reading: true}
 	r.fields(&c)
@@ -72,8 +74,8 @@ func (c *codec) text(v *string) {
 	}
 }
 
-// optional reports whether a row's last fields are there. They cost nothing
-// when they are not.
+// optional reports whether a row has its last fields. It is for fields that most rows do without,
+// which then take no space. It is not a way to read older formats.
 func (c *codec) optional(set bool) bool {
 	if c.reading {
 		return len(c.data) > 0

@@ -2,7 +2,7 @@ package schema
 
 // Tombstones are deleted rows that are kept for a window, so that a late
 // request is told "deleted" and not "unknown". They are also the record of
-// deletions; see record.go.
+// deletions; see inspect.Deletions.
 type Tombstones struct {
 	Layers, Snapshots []uint64
 	At                int64
@@ -12,11 +12,10 @@ func (t *Tombstones) fields(c *codec) {
 	serial := func(n *uint64, c *codec) { number(c, n) }
 	list(c, &t.Layers, serial)
 	list(c, &t.Snapshots, serial)
-	if c.optional(t.At != 0) {
-		number(c, &t.At)
-	}
+	number(c, &t.At)
 }
 
+// PutTombstones schedules deleted rows to be forgotten when the horizon has moved on by a window.
 func (tx *Tx) PutTombstones(t Tombstones) {
 	t.At = tx.Env.Now
 	due := uint64(tx.State.Horizon + tx.Env.Window)
@@ -45,6 +44,7 @@ const (
 	CauseDropped
 )
 
+// A Reason says why a layer was proposed. It is only for reports.
 type Reason struct {
 	Cause  cause
 	Serial uint64 // of the snapshot, the child or the fenced hold

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+// PutHolder stores a new holder, and indexes it by its host and boot ID.
 func (tx *Tx) PutHolder(h Holder) {
 	tx.PutRow(Table(TableHolder).Holder(h.ID.Number), &h)
 	tx.PutRow(Table(TableBoot).Text(h.Host).Text(h.BootID), &Pointer{uint64(h.ID.Number)})
@@ -25,6 +26,8 @@ func (tx *Tx) HolderRow(number uint32) Holder {
 	return tx.SignedHolder([]byte(tx.State.Secret), number)
 }
 
+// SignedHolder reads a holder that is known to exist, and signs its ID with the repository's
+// secret.
 func (v *View) SignedHolder(secret []byte, number uint32) Holder {
 	var h Holder
 	if k := Table(TableHolder).Holder(number); !v.Get(k, &h) {
@@ -34,7 +37,7 @@ func (v *View) SignedHolder(secret []byte, number uint32) Holder {
 	return h
 }
 
-// Draining reports whether Drain has work.
+// Draining reports whether a fenced holder may still have holds here.
 func (v *View) Draining() bool { return v.Count(Table(TableDraining), 1) > 0 }
 
 // Driving lists fences that may not have reached every shard.
@@ -45,6 +48,7 @@ func (v *View) Fenced(after uint32, limit int) []uint32 {
 	return v.HoldersIn(TableFenced, after, limit)
 }
 
+// HoldersIn lists the holders after a number, in a table whose keys are holders.
 func (v *View) HoldersIn(table byte, after uint32, limit int) []uint32 {
 	var holders []uint32
 	v.Scan(Table(table).Holder(after).Tag(0), Table(table).End(), limit, func(k Key, _ []byte) {
@@ -72,7 +76,7 @@ func (v *View) Watched(holder uint32) (Watched, bool) {
 	return w, found
 }
 
-// AllWatched lists them all. There is one for each running host.
+// AllWatched lists all watched holders. There is one for each running host.
 func (v *View) AllWatched() (all []Watched) {
 	v.Scan(Table(TableWatched), Table(TableWatched).End(), math.MaxInt, func(k Key, data []byte) {
 		w := Watched{Number: k.HolderAt(1)}

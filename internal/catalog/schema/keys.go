@@ -17,7 +17,7 @@ import (
 // that their churn never makes the engine rewrite the big tables.
 const (
 	TableState = 'm' // → State
-	TableEra   = 'E' // number of a forced start that has begun a recovery of the shard
+	TableEra   = 'E' // number of a forced start that has made the shard recover
 
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
@@ -27,7 +27,7 @@ const (
 	TableHold     = 'H' // holder, serial → Hold
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, byHead or byChild, serial of the snapshot or child
+	TableReference = 'r' // layer, ByHead or ByChild, serial of the snapshot or child
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
@@ -39,17 +39,17 @@ const (
 	TableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
 
-	TableToken      = 't' // token → record
+	TableToken      = 't' // token → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard
 	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
 
-	TableProposed  = 'p' // place → queued
-	TableCondemned = 'd' // place → queued
-	TableDyingLink = 'e' // place → queued
+	TableProposed  = 'p' // place → QueueEntry
+	TableCondemned = 'd' // place → QueueEntry
+	TableDyingLink = 'e' // place → QueueEntry
 	TableLost      = 'z' // layer or link that recovery has dropped, and that may still have children or snapshots
 
-	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → finding
-	TableUnaccounted = 'U' // serial of an object → finding
+	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → Finding
+	TableUnaccounted = 'U' // serial of an object → Finding
 
 	TableFenced   = 'f' // holder
 	TableDraining = 'g' // fenced holder that may still have holds here
@@ -63,9 +63,10 @@ const (
 	TableWatched = 'W' // holder → Watched
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
-	TableIntent  = 'T' // shard and serial of a snapshot → intent
+	TableIntent  = 'T' // shard and serial of a snapshot → Intent
 )
 
+// These say which kind of reference a row of TableReference is.
 const (
 	ByHead  = 0
 	ByChild = 1
@@ -81,7 +82,10 @@ var ReadAhead = []byte{TableToken, TableHold}
 // A Key is built by appending fields to a table.
 type Key []byte
 
+// Table returns the prefix of all keys in a table.
 func Table(table byte) Key { return append(make(Key, 0, 24), table) }
+
+// These methods append one field each.
 
 func (k Key) Serial(n uint64) Key   { return binary.BigEndian.AppendUint64(k, n) }
 func (k Key) Holder(n uint32) Key   { return binary.BigEndian.AppendUint32(k, n) }
@@ -101,8 +105,8 @@ func (k Key) End() Key {
 	}
 }
 
-// SerialAt and those after it read fields back. A key that is too
-// short, as only damage can make it, gives 0, which names nothing.
+// SerialAt reads a field at an offset, as do the methods after it. Only damage can make a key too
+// short. The result is then 0, which identifies nothing.
 func (k Key) SerialAt(i int) uint64 {
 	if i < 1 || len(k) < i+8 {
 		return 0

@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// ErrMissing decides nothing, because the object may be seen again.
+// ErrMissing is not a final answer, because the object may be seen again.
 var ErrMissing = errors.New("a layer of this chain has been missing since a restore or a forced start; see tidemark status")
 
 // Losses counts the findings that wait for an operator.
@@ -31,7 +31,7 @@ func (l *Losses) fields(c *codec) {
 	number(c, &l.UnaccountedBytes)
 }
 
-// A Finding is a row of tableMissing or tableUnaccounted.
+// A Finding is a row of TableMissing or TableUnaccounted.
 type Finding struct {
 	FoundAt uint64 // a serial, so that an operator accepts only what was shown
 	Size    int64
@@ -45,6 +45,7 @@ func (f *Finding) fields(c *codec) {
 	c.flags(&f.Alarm, &f.Damaged)
 }
 
+// CountOf returns the counter that a missing layer's finding belongs to.
 func (l *Losses) CountOf(f Finding) *int64 {
 	if f.Alarm {
 		return &l.Alarms
@@ -52,6 +53,7 @@ func (l *Losses) CountOf(f Finding) *int64 {
 	return &l.Missing
 }
 
+// UnmarkMissing removes the finding that a layer is missing, if there is one.
 func (tx *Tx) UnmarkMissing(id ids.Layer) {
 	var f Finding
 	if tx.State.Losses.Missing+tx.State.Losses.Alarms > 0 && tx.Get(MissingKey(id), &f) {

@@ -2,7 +2,7 @@ package schema
 
 import "github.com/tidemark/tidemark/internal/ids"
 
-// A Name is a row of shard 0.
+// A Name points to a snapshot. Names are rows of shard 0.
 type Name struct {
 	Name     string
 	Snapshot ids.Snapshot
@@ -15,7 +15,8 @@ func snapshotID(id *ids.Snapshot, c *codec) {
 	number(c, &id.Serial)
 }
 
-// A Intent is shard 0's leave to give a snapshot its first name.
+// An Intent is shard 0's note that it is about to give a snapshot its first name. Package names
+// explains the steps.
 type Intent struct {
 	Serial uint64
 	Born   int64 // the time in the token that asked for it

@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-// These say why a shard answers no call. They decide nothing.
+// These say why a shard answers no call. They are not final, so a request may be sent again.
 var (
 	ErrColdStart = errors.New("the shard has just started, and must first find its ownership record in every bucket")
 	ErrStopping  = errors.New("the shard is stopping")
 	ErrForeign   = errors.New("another history of this shard owns the bucket; tidemark status says what to do")
 )
 
-// Ownership is the part of the state that says whether this history owns the shard.
+// Ownership is the part of the state that says whether this history owns the shard. A history is
+// one line of commits; copying a shard's disks starts a second. A cold start is a start with no
+// majority of the replicas running, which is the only way that a copy can begin. Package recovery
+// has the rules.
 type Ownership struct {
 	// Foreign is set when a record of another history has been read. Only an
 	// operator's takeover clears it.
@@ -32,11 +35,11 @@ type Ownership struct {
 	// Wait is how far the shard has got while it is Waiting.
 	Wait Wait
 
-	Unchecked bool   // the records have not been read since then
+	Unchecked bool   // the records have not been read since the last cold start or takeover
 	Founded   bool   // this history has had a record in every bucket
-	ColdStart uint64 // the engine's name for the last one
+	ColdStart uint64 // the engine's name for the last cold start
 	Number    uint64 // of the last record that was prepared
-	StartedAt uint64 // what number was at the last cold start or takeover
+	StartedAt uint64 // what Number was at the last cold start or takeover
 	Accepted  string // the values that an operator has taken over, a line for each bucket
 
 	// Stopping ends this epoch's grants. It is not stored.
@@ -72,7 +75,8 @@ func (s *State) Serving() error {
 	return nil
 }
 
-// A Wait is that progress.
+// A Wait is the progress of the wait that follows a cold start or a takeover; see
+// recovery/wait.go.
 type Wait struct {
 	// Number rises with each wait, so that nothing from one counts for the next.
 	Number uint64
@@ -100,8 +104,10 @@ func (w *Wait) fields(c *codec) {
 	c.text(&w.Poll.Page)
 }
 
-// Confirmed is the shard's answer to the polls of others.
+// Confirmed reports whether the shard has found its own history in the records after its wait, or
+// has no need to wait. It is the shard's answer to the polls of others.
 func (o *Ownership) Confirmed() bool { return !o.Foreign && (!o.Waiting || o.Wait.Confirmed) }
 
-// MustSearch is false for a shard that is not founded, which cannot search and has granted nothing.
+// MustSearch reports whether the shard has yet to search for lost commits. A shard that is not
+// founded cannot search, and need not, because it has granted nothing.
 func (o *Ownership) MustSearch() bool { return o.Searching && o.Founded }

@@ -2,9 +2,9 @@ package schema
 
 import "math"
 
-// A QueueEntry is an entry in a queue. Entries are keyed by their order of
-// arrival, so a reader that remembers its place never wades through the
-// deleted entries behind it.
+// A QueueEntry names a layer or link in one of the collector's queues. Its key is its place,
+// which rises with the order of arrival. So a reader that remembers its place never has to skip
+// over the removed entries before it.
 type QueueEntry struct {
 	Place  uint64
 	Serial uint64
@@ -28,13 +28,14 @@ type Span struct {
 // From returns the span of all places after one.
 func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
 
+// Enqueue adds a layer or link to the end of a queue.
 func (tx *Tx) Enqueue(table byte, serial uint64, why Reason, since int64) (place uint64) {
 	place = tx.NewSerial()
 	tx.PutRow(Table(table).Serial(place), &QueueEntry{Serial: serial, Since: since, Why: why})
 	return place
 }
 
-// Dequeue reports whether the entry was still there.
+// Dequeue removes an entry, and reports whether it was still there.
 func (tx *Tx) Dequeue(table byte, q QueueEntry) bool {
 	k := Table(table).Serial(q.Place)
 	if !tx.Has(k) {
@@ -44,6 +45,7 @@ func (tx *Tx) Dequeue(table byte, q QueueEntry) bool {
 	return true
 }
 
+// Queue reads up to limit entries of a queue.
 func (v *View) Queue(table byte, span Span, limit int) []QueueEntry {
 	var entries []QueueEntry
 	v.Scan(Table(table).Serial(span.After+1), Table(table).Serial(span.Through+1), limit, func(k Key, data []byte) {

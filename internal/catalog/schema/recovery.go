@@ -8,17 +8,18 @@ var (
 	ErrRestored   = errors.New("the catalog was restored from a backup; read docs/how-to/operations.md, and use gc resume --restored")
 )
 
+// A Phase is how far a shard has got with its recovery. The values are stored.
 type Phase uint8
 
 const (
-	PhaseScanning  Phase = iota + 1
-	PhaseRepairing       // every sealed layer has been looked for in the bucket
-	PhaseRecovered       // it grants, and waits for the operator to let it delete
+	PhaseScanning  Phase = iota + 1 // it is looking for every sealed layer in the bucket
+	PhaseRepairing                  // it is coming to agree with the other shards
+	PhaseRecovered                  // it grants, and waits for the operator to let it delete
 )
 
 // Recovery is the part of the state that is zero until some shard has gone back in time.
 type Recovery struct {
-	// Version is new after each change that recovering makes. It is a serial,
+	// Version is new after each change that recovery makes. It is a serial,
 	// because a count would repeat itself after another forced start.
 	Version uint64
 	// These count what was dropped.
@@ -40,7 +41,8 @@ func (r *Recovery) fields(c *codec) {
 	}
 }
 
-// GoneBack reports whether any shard ever has, so that links and holders may be forgotten.
+// GoneBack reports whether any shard has ever gone back in time. If so, that shard may have
+// forgotten some links and holders.
 func (r Recovery) GoneBack() bool { return r.Version != 0 }
 
 // Recovering reports whether the shard may still disagree with others, or with the bucket.
@@ -49,10 +51,11 @@ func (r Recovery) Recovering() bool { return r.Phase == PhaseScanning || r.Phase
 // Scanned reports whether the rows have been compared with the bucket.
 func (r Recovery) Scanned() bool { return r.Phase != PhaseScanning }
 
-// NotResumed reports whether the operator has yet to resume.
+// NotResumed reports whether there has been a recovery after which no operator has resumed
+// deletion.
 func (r Recovery) NotResumed() bool { return r.Phase != 0 }
 
-// Err says why the shard is recovering, if it is.
+// Err returns ErrRecovering while the shard is recovering, and nil otherwise.
 func (r Recovery) Err() error {
 	if r.Recovering() {
 		return ErrRecovering

@@ -69,7 +69,7 @@ func (r Refusal) Error() string {
 	return "refused"
 }
 
-// These errors decide nothing, and the request may be sent again.
+// These errors are not final answers, and the request may be sent again.
 var (
 	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
 	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")

@@ -21,8 +21,8 @@ func (s Spec) ObjectSize(n int) int64 {
 	return min(s.PartSize(), s.Size-int64(n)*s.PartSize())
 }
 
-// A LayerState only ever moves forward, except that an orphan's tombstone is
-// condemned again. The values are stored, and are those of the API.
+// A LayerState only ever moves forward, with one exception: a deleted layer is condemned again if
+// a late upload leaves an orphan object. The values are stored, and are those of the API.
 type LayerState uint8
 
 // For a link, Open means pending, Sealed live and Condemned dying.
@@ -51,7 +51,7 @@ func (s Spec) PartSize() int64 { return 1 << s.PartShift &^ 1 }
 
 func (s *Spec) fields(c *codec) {
 	c.kind(&s.Kind)
-	// The shift rides above the size, so that it costs other layers nothing.
+	// The shift is stored in the bits above the size, so a layer in one piece needs no byte for it.
 	const sizeBits = 42
 	packed := s.Size | int64(s.PartShift)<<sizeBits
 	number(c, &packed)
@@ -72,14 +72,14 @@ type Layer struct {
 
 	Depth     uint8  // 1 for a root
 	ParentRow uint64 // the row that this one is a child of: its parent, or a link to it
-	Orphan    bool   // adopted from the bucket; it keeps nothing
-	End       *End   // once it is condemned, unless it was never more than an orphan
+	Orphan    bool   // it stands for an orphan object in the bucket, and keeps no parent
+	End       *End   // set once it is condemned, unless the row was made for an orphan object
 
 	Payer       Payer
 	NeverSealed bool // it is open, or was condemned while it was
 
 	// Published is the creation time of its latest snapshot, or 0. A link has
-	// the time that the snapshots of its children must come after. See age.go.
+	// the time that the snapshots of its children must come after. See policy/age.go.
 	Published int64
 
 	// Copies of ancestors, and the row that has those above them; see chain.go.
@@ -135,7 +135,7 @@ func (l *Layer) fields(c *codec) {
 	number(c, &l.Born)
 }
 
-// payerFields takes one byte for a sealed layer of the default namespace, and for filler.
+// payerFields takes one byte for a sealed layer of the default namespace, and for a synthetic one.
 func (l *Layer) payerFields(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
 	c.flags(&l.NeverSealed, &named)
@@ -173,9 +173,9 @@ type Snapshot struct {
 	Namespace string
 	Labels    []Label // sorted by name
 	Deleted   bool
-	Created   int64 // Unix milliseconds; see age.go
+	Created   int64 // Unix milliseconds; see policy/age.go
 
-	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See expiry.go.
+	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See policy/age.go.
 	Expires, LatestCreated int64
 	Deleter                Deleter
 
@@ -187,19 +187,19 @@ type Snapshot struct {
 	Key string
 
 	Token  ids.Token
-	Intent uint64 // the latest under which it may have been named; see name.go
+	Intent uint64 // the latest intent under which it may have been named; see package names
 }
 
 func (s *Snapshot) fields(c *codec) {
 	// The time of creation is stored as its distance from that of the token.
 	late := s.Created - s.Token.UnixMilli()
 	isLate := late != 0
-	stamped := s.Intent != 0
+	prepared := s.Intent != 0
 	replaced := s.ReplacedBy.Serial != 0
 	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
 	retained := s.Expires != 0 || s.LatestCreated != 0 || s.Deleter != byCaller
 	hasKey := s.Key != ""
-	c.flags(&s.Deleted, &isLate, &stamped, &replaced, &hasActors, &hasKey, &retained)
+	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained)
 	if hasKey {
 		c.text(&s.Key)
 	}
@@ -220,7 +220,7 @@ func (s *Snapshot) fields(c *codec) {
 	if replaced {
 		snapshotID(&s.ReplacedBy, c)
 	}
-	if stamped {
+	if prepared {
 		number(c, &s.Intent)
 	}
 	s.Head.Shard = s.ID.Shard
@@ -240,7 +240,7 @@ type Hold struct {
 	Layer    ids.Layer
 	Token    ids.Token
 	Released bool
-	Terms    string // as in Request
+	Terms    string // as in catalog.Request
 	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
 
 	Snapshot uint64 // that it was pinned by, if any
@@ -259,7 +259,7 @@ func (h *Hold) fields(c *codec) {
 	}
 }
 
-// A Holder is one life of one host.
+// A Holder is one boot of one host, and is what holds belong to.
 type Holder struct {
 	ID           ids.Holder
 	Host, BootID string
@@ -280,9 +280,7 @@ func (h *Holder) fields(c *codec) {
 	c.flags(&h.Fenced)
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
-	if c.optional(h.FencedBy != "") {
-		c.text(&h.FencedBy)
-	}
+	c.text(&h.FencedBy)
 }
 
 // A Pointer is a row that only names another.
@@ -295,9 +293,10 @@ func (p *Pointer) fields(c *codec) { number(c, &p.To) }
 // MaxDepth is the most layers that a chain can have.
 const MaxDepth = 60
 
+// KeyCheck returns the value that identifies the layer's encryption key, or "" if it has none.
 func (s Spec) KeyCheck() ids.KeyCheck { return ids.CheckInKind(s.Kind) }
 
-// SyntheticName is the kind of filler layers, and the namespace of their snapshots.
+// SyntheticName is the kind of synthetic layers, and the namespace of their snapshots.
 const SyntheticName = "filler"
 
 // LinkHolder owns the holds of other shards' links. No host gets its number,

@@ -34,14 +34,14 @@ func FirstBlock(repository ids.Repository) uint64 {
 	return 1 + uint64(crc32.ChecksumIEEE([]byte(repository))%choices)
 }
 
-// ErrNoBlock decides nothing. It usually lasts for one request to the store.
+// ErrNoBlock is not a final answer. It usually lasts for one request to the store.
 var ErrNoBlock = errors.New("the shard must first claim new IDs in the bucket")
 
 // Serials is the part of the state that issues IDs.
 type Serials struct {
 	Next uint64
 	// IssuedTo is one more than the last serial of a layer, link or snapshot in
-	// the counter's block. Earlier blocks have rows in tableIssued.
+	// the counter's block. Earlier blocks have rows in the table 'I'.
 	IssuedTo uint64
 	// LowestBlock is above every block that an ownership record has named.
 	LowestBlock uint64
@@ -60,12 +60,14 @@ func (s *Serials) fields(c *codec) {
 	c.flags(&s.Inherited)
 }
 
+// Block returns the block that the counter is in.
 func (s *Serials) Block() uint64 { return BlockOf(s.Next) }
 
 // left returns how many serials the counter's block still has.
 func (s *Serials) left() uint64 { return FirstSerial(s.Block()+1) - s.Next }
 
-// exhausted leaves room for the collector's queues, whose places are not IDs.
+// exhausted reports whether the block is too nearly used up for more grants. The rest is kept for
+// places in the collector's queues, which come from the same counter.
 func (s *Serials) exhausted() bool { return s.left() < 1<<(blockShift-2) }
 
 // NextSerial returns a bound above every serial issued so far.
@@ -89,7 +91,8 @@ func (tx *Tx) NewSerial() uint64 {
 	return tx.State.Serials.Next - 1
 }
 
-// MayIssue must have returned nil in the same decision before newID is called.
+// MayIssue returns nil if this epoch has a block of its own. A decision must check that before it
+// calls NewID.
 func (tx *Tx) MayIssue() error {
 	if !tx.State.Serials.Claimed {
 		return ErrNoBlock

@@ -35,9 +35,9 @@ func (tx *Tx) AgeRecent(life int64) {
 	}
 }
 
-// FormatVersion changes whenever an older binary would misread the rows. Formats
-// up to 6 counted no usage, were never released, and cannot be upgraded.
-const FormatVersion = 7
+// FormatVersion must be raised with every change to how rows are stored. Formats up to 7 were
+// never released, so nothing reads or upgrades them.
+const FormatVersion = 8
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -45,7 +45,7 @@ type State struct {
 	Ready   bool   // it is on the list of shards and has copied the fences
 	Secret  string // signs holder IDs
 	Shards  int    // exact on shard 0, and a lower bound elsewhere
-	Horizon int64  // Unix milliseconds; see token.go
+	Horizon int64  // Unix milliseconds; see catalog/token.go
 	Paused  string // why deletion is stopped until an operator resumes it; see WhyPaused
 
 	Mark, Reconcile Pass
@@ -58,7 +58,7 @@ type State struct {
 	Version     int
 	Serials     Serials
 	LastHolder  uint32
-	ExpiredTo   ids.Token // records below this were dropped, unless their thing lived
+	ExpiredTo   ids.Token // records below this were dropped, unless their hold or snapshot existed
 	ForgottenTo uint64    // no tombstone is due before this horizon
 
 	// FingerprintKey is the first Secret that the shard had. A restore changes
@@ -73,7 +73,7 @@ type State struct {
 	Cache       *Cache
 }
 
-// A Pass is the checkpoint of a walk over all of a shard's layers.
+// A Pass is the checkpoint of a scan of all of a shard's layers.
 type Pass struct {
 	After      uint64 // the last serial seen; 0 between passes
 	Seen       int64
@@ -82,7 +82,7 @@ type Pass struct {
 	LastMillis int64 // how long the last one took
 }
 
-// Counts are for people, metrics and place. No promise rests on them.
+// Counts are for people, metrics and placement. No promise rests on them.
 type Counts struct {
 	Layers, Bytes               int64 // not yet deleted; only sealed layers have bytes
 	DeletedLayers, DeletedBytes int64
@@ -163,13 +163,15 @@ func (v *View) State() (s State) {
 	return s
 }
 
+// Decode reads a stored state. The version comes first in every format, so that the rows of
+// another format are refused as such, and not reported as damaged.
 func (s *State) Decode(data []byte) error {
 	intact := Decode(data, s)
 	switch {
 	case s.Version > FormatVersion:
 		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.Version, FormatVersion)
 	case s.Version < FormatVersion:
-		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded; start a new repository in an empty bucket", ErrFormat, s.Version)
+		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded to %d; start a new repository in an empty bucket", ErrFormat, s.Version, FormatVersion)
 	case !intact:
 		return errors.New("the row with the shard's state is damaged")
 	}

@@ -38,6 +38,7 @@ func (tx *Tx) Tenants() tenants.Tx {
 	})
 }
 
+// Accounts returns the accounts that the payer's layer is charged to.
 func (p Payer) Accounts() []tenants.Account {
 	accounts := []tenants.Account{tenants.Namespace(p.Namespace), tenants.Host(p.Host)}
 	if p.Host == "" {

@@ -2,6 +2,7 @@ package schema
 
 import "github.com/tidemark/tidemark/internal/ids"
 
+// An outcome is the kind of decision that a token got. The values are stored.
 type outcome uint8
 
 const (
@@ -21,7 +22,7 @@ type TokenRecord struct {
 	Outcome     outcome
 
 	Refusal Refusal   // refused
-	Serial  uint64    // the hold, the snapshot, the first filler layer, or what a name pointed to
+	Serial  uint64    // the hold, the snapshot, the first synthetic layer, or what a name pointed to
 	Layer   uint64    // held
 	Added   uint8     // held: how many layers the request added, ending in that one
 	Shard   ids.Shard // forwarded, renamed

@@ -17,9 +17,9 @@ type Rows interface {
 // Env is all that a rule knows of the world. Times are in milliseconds.
 type Env struct {
 	Shard  ids.Shard
-	Now    int64 // the wall clock, which may be wild
+	Now    int64 // the wall clock, which may be wrong or may jump
 	Uptime int64 // monotonic, since the arbiter took its epoch
-	Window int64 // the token window
+	Window int64 // how long a token may be retried
 
 	Backlog float64 // how many decisions have lately been waiting for a commit
 
@@ -50,10 +50,17 @@ func NewTx(rows Rows, state *State, env Env) Tx {
 // Abort makes the decision fail, so that it is undone.
 func (tx *Tx) Abort(err error) { tx.Fail(err) }
 
+// PutRow stores a row.
 func (tx *Tx) PutRow(k Key, r row) { tx.writes.Put(k, Encode(r)) }
-func (tx *Tx) PutKey(k Key)        { tx.writes.Put(k, nil) }
-func (tx *Tx) DeleteRow(k Key)     { tx.writes.Delete(k) }
-func (tx *Tx) PutLayer(l Layer)    { tx.PutRow(LayerKey(l.ID.Serial), &l) }
+
+// PutKey stores a row that has no value, such as a reference or an entry of an index.
+func (tx *Tx) PutKey(k Key) { tx.writes.Put(k, nil) }
+
+// DeleteRow removes a row, if it exists.
+func (tx *Tx) DeleteRow(k Key) { tx.writes.Delete(k) }
+
+// PutLayer stores a layer or a link.
+func (tx *Tx) PutLayer(l Layer) { tx.PutRow(LayerKey(l.ID.Serial), &l) }
 
 // Now returns the wall clock, in Unix milliseconds.
 func (tx *Tx) Now() int64 { return tx.Env.Now }

@@ -22,16 +22,19 @@ func NewView(shard ids.Shard, rows engine.Reader) *View { return &View{Shard: sh
 // Err returns the first failure to read.
 func (v *View) Err() error { return v.err }
 
+// Fail records a failure to read, unless it is nil or there has been one already.
 func (v *View) Fail(err error) {
 	if v.err == nil {
 		v.err = err
 	}
 }
 
+// FailDamaged records that a row cannot be decoded, or is absent though it must exist.
 func (v *View) FailDamaged(k Key) {
 	v.Fail(fmt.Errorf("shard %d: row %q is damaged", v.Shard, []byte(k)))
 }
 
+// GetBytes reads a row without decoding it.
 func (v *View) GetBytes(k Key) ([]byte, bool) {
 	if v.err != nil {
 		return nil, false
@@ -41,16 +44,19 @@ func (v *View) GetBytes(k Key) ([]byte, bool) {
 	return data, found && err == nil
 }
 
+// Has reports whether a row exists.
 func (v *View) Has(k Key) bool {
 	_, found := v.GetBytes(k)
 	return found
 }
 
+// Get reads a row into r, and reports whether it exists.
 func (v *View) Get(k Key, r row) bool {
 	data, found := v.GetBytes(k)
 	return found && v.DecodeRow(k, data, r)
 }
 
+// DecodeRow decodes a row that a scan has found. If the row is damaged, the view fails.
 func (v *View) DecodeRow(k Key, data []byte, r row) bool {
 	if !Decode(data, r) {
 		v.FailDamaged(k)
@@ -82,6 +88,7 @@ func (v *View) Count(prefix Key, limit int) int {
 	return v.Scan(prefix, prefix.End(), limit, func(Key, []byte) {})
 }
 
+// LayerID returns the ID of this shard's layer with a serial.
 func (v *View) LayerID(serial uint64) ids.Layer { return ids.Layer{Shard: v.Shard, Serial: serial} }
 
 // LayerOrLink reads a layer or a link.
@@ -163,6 +170,7 @@ func (v *View) PageOfHolds(holder uint32, after uint64, limit int) (page []Hold,
 // and one tenant's listings would then take the nodes' memory and CPU from the others.
 const MaxPageBytes = 512 << 10
 
+// LinkTo reads the pending or live link to a parent on another shard.
 func (v *View) LinkTo(parent ids.Layer) (Layer, bool) {
 	var link Pointer
 	if !v.Get(LinkToKey(parent), &link) {
@@ -175,11 +183,12 @@ func (v *View) LinkTo(parent ids.Layer) (Layer, bool) {
 // the last serial seen, which may be a link's, or 0 at the end of the table.
 func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
 	layers = make([]Layer, 0, limit)
-	var l Layer // it escapes, so there is one for all rows
+	var l Layer // This is allocated on the heap, so all rows share it.
 	seen := v.Scan(LayerKey(after+1), Table(TableLayer).End(), limit, func(k Key, data []byte) {
 		last = k.LastSerial()
-		l = (Layer{ID: v.LayerID(last)})
-		if v.DecodeRow(k, data, &l) && !l.IsLink {
+		l = Layer{ID: v.LayerID(last)}
+		decoded := v.DecodeRow(k, data, &l)
+		if decoded && !l.IsLink {
 			layers = append(layers, l)
 		}
 	})

@@ -14,7 +14,7 @@ type Layer struct {
 	Publish bool
 }
 
-// Load adds a batch of filler under a sealed parent on any shard, or
+// Load adds a batch of synthetic layers under a sealed parent on any shard, or
 // under none, with the same rows that AddLayers and Publish would leave
 // behind. It returns the first of their consecutive serials.
 func Load(tx *catalog.Tx, req catalog.Request, parent ids.Layer, batch []Layer, answer catalog.LinkAnswer) (uint64, error) {
@@ -65,7 +65,8 @@ func findParent(tx *catalog.Tx, token ids.Token, parent ids.Layer, answer catalo
 	return tx.SealedLayer(parent)
 }
 
-// publish backdates the token, as if expiry had passed it long ago.
+// publish makes a snapshot of a synthetic layer. Its token is dated so that token expiry has
+// already passed it, as for a snapshot that was published long ago.
 func publish(tx *catalog.Tx, head ids.Layer) {
 	token := ids.TokenAt(0, tx.Shard, head.Serial)
 	rec := tx.PutSnapshot(schema.Snapshot{Head: head, Namespace: schema.SyntheticName, Token: token}, head.Serial)

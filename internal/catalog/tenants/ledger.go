@@ -226,7 +226,7 @@ func (v View) rule(a Account, t total) *api.RetentionRule {
 		return nil
 	}
 	value, found := v.Rows.Get(ruleKey(a))
-	if !found { // a reader outside the order may find that it has just been removed
+	if !found { // A reader outside a decision may find that it has just been removed.
 		return nil
 	}
 	rule := &api.RetentionRule{}

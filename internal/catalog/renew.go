@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// errHoldInDoubt is not a refusal, so the caller goes on as if the shard were down.
+var errHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
+
+// existingHold reads a hold so that its URLs can be renewed. A hold that has no row counts as
+// released, unless the shard may have lost the row.
+func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
+	// A history that does not own the bucket may lack the hold, or have one that has ended.
+	if err := tx.State.Serving(); err != nil {
+		return schema.Hold{}, err
+	}
+	if h, live := tx.LiveHold(id); live {
+		return h, nil
+	}
+	if tx.State.Recovery.NotResumed() {
+		return schema.Hold{}, errHoldInDoubt
+	}
+	return schema.Hold{ID: id, Released: true}, nil
+}
+
+// SealedHold reads a hold on a sealed layer, to renew its download URLs. It never makes a hold.
+func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
+	h, err := tx.existingHold(id)
+	if err == nil && !h.Released {
+		_, err = tx.SealedLayer(h.Layer)
+	}
+	return h, err
+}
+
+// AddedUnder reads the hold and the layers that req was granted, to renew their upload URLs.
+// Unlike a retry of Add, it makes no new ones if the shard has lost them.
+func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
+	h, err := tx.existingHold(id)
+	if err != nil || h.Released {
+		return Added{Hold: h}, err
+	}
+	if h.Token != req.Token {
+		return Added{}, schema.TokenMismatch
+	}
+	// A token's record lasts as long as its hold (I8), so this is always a replay.
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		return schema.TokenRecord{}, errors.New("the hold's token has no record")
+	})
+	return tx.addedOf(req, rec, err)
+}
