@@ -17,6 +17,7 @@ Entries describe the system as it was when they were written. For what is true n
 ## The catalog
 
 - [The key layout](key-layout.md)
+- [Dividing the catalog](dividing-the-catalog.md)
 - [Sharding](sharding.md)
 - [When to forward a child](forwarding.md)
 - [Names, labels and times](names.md)
