@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -230,10 +231,14 @@ func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
 		c.CacheMiB = 32
 		c.Access.Grants = false
 	}}))
-	worker := w.issue(certs.Order{Role: certs.Host, Name: "worker"})
+	var worker *bearer
+	var machines int
 	eventually(w, "a holder is at home on shard 1", func() bool {
+		machines++ // all the holders of one machine have the same home
+		name := fmt.Sprint("worker-", machines)
+		worker = w.issue(certs.Order{Role: certs.Host, Name: name})
 		var err error
-		w.host, err = worker.sdk.Register(w.ctx, "worker/"+token(), "1")
+		w.host, err = worker.sdk.Register(w.ctx, name, "1")
 		w.check(err)
 		return shardOf(w.host.ID()) == 1
 	})
