@@ -61,15 +61,35 @@ quick: ## Run gofmt, the fast unit tests, the scripted races, a short simulation
 	go test ./lab/sim -run Schedules -schedules 200
 	go test -count=1 ./test -run TestImports
 
-# Tests start the binary, which Go's test cache cannot see; hence -count=1. The
-# torture tests run five clusters, too many for the race detector on two cores. Many
-# packages start clusters, and if all ran at once their disks could not finish an election.
-test: system-packages lint model sdk ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
-	go test ./lab/sim -run Schedules -schedules 8000
-	go test -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
-	go test -race -count=1 -timeout 30m -p 5 $$(go list ./... | grep -Ev '/(sim|torture|audit)$$')
+# The steps of a stage run side by side if there are four cores for each.
+SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($$(nproc 2>/dev/null || echo 1) + 3) / 4)))
+
+# The first stage only computes. It is kept apart from the other two, whose clusters have elections and timeouts.
+test: system-packages ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
+	@$(MAKE) $(SIDE_BY_SIDE) lint sdk model-relink model-others test-schedules test-simulations
+	@$(MAKE) --no-print-directory test-race
+	@$(MAKE) $(SIDE_BY_SIDE) test-torture test-audit test-baselines
+
+.PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines
+test-schedules:
+	go test -timeout 30m ./lab/sim -run Schedules -schedules 8000
+
+test-simulations:
+	go test -timeout 30m -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
+
+# Tests start the binary, which Go's test cache cannot see; hence -count=1. Many packages start
+# clusters, and if all ran at once their disks could not finish an election. The longest starts first.
+test-race:
+	go test -race -count=1 -timeout 30m -p 5 $$(go list ./test ./... | grep -Ev '/(sim|torture|audit)$$')
+
+# These run five clusters, too many for the race detector on two cores.
+test-torture:
 	go test -count=1 -timeout 30m -parallel 5 ./lab/torture
-	go test -count=1 -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./lab/audit
+
+test-audit:
+	go test -count=1 -timeout 30m -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./lab/audit
+
+test-baselines:
 	go test -C lab/baselines -count=1 ./...
 
 lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
