@@ -275,7 +275,7 @@ GOARCH ?= $(shell go env GOARCH)
 # Without cgo, the cache of rows would count against the Go heap's limit.
 dist/tidemark:
 	rm -rf dist
-	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/version.release=$(VERSION)' -o $@ ./cmd/tidemark
+	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o $@ ./cmd/tidemark
 
 release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture, and the SDKs' packages
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
