@@ -23,8 +23,9 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Idempotent, and for ever. After the reply this node refuses the credential, and every other
-// does once it has next listed the bucket. It fences nobody, and releases no hold.
+// Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
+// the credential, and every other node does once it has next listed the revocations in the bucket.
+// It fences nobody, and releases no hold.
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
@@ -107,7 +108,7 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_access_proto_rawDescGZIP(), []int{1}
 }
 
-// What this node refuses now.
+// Lists the credentials that this node refuses at present.
 type ListRevokedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -192,11 +193,12 @@ func (x *ListRevokedResponse) GetCredentials() []string {
 type ApiKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // for people; several keys may have the same
-	// Namespaces. One that ends in "*" stands for all that begin with the rest.
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // a name for people to read; several keys may have the same name
+	// The namespaces that the key may read. One that ends in "*" matches every namespace with that
+	// prefix.
 	Read          []string `protobuf:"bytes,3,rep,name=read,proto3" json:"read,omitempty"`
-	Write         []string `protobuf:"bytes,4,rep,name=write,proto3" json:"write,omitempty"`                                         // these can be read too
-	SignsGrants   bool     `protobuf:"varint,5,opt,name=signs_grants,json=signsGrants,proto3" json:"signs_grants,omitempty"`         // within those namespaces
+	Write         []string `protobuf:"bytes,4,rep,name=write,proto3" json:"write,omitempty"`                                         // the namespaces that it may write, and also read
+	SignsGrants   bool     `protobuf:"varint,5,opt,name=signs_grants,json=signsGrants,proto3" json:"signs_grants,omitempty"`         // it may sign grants, within those namespaces
 	Admin         bool     `protobuf:"varint,6,opt,name=admin,proto3" json:"admin,omitempty"`                                        // it may do all that an admin's certificate may
 	ExpiresUnixMs int64    `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // when it is created, 0 means in a year
 	Revoked       bool     `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
@@ -491,7 +493,7 @@ func (x *ListApiKeysResponse) GetNextPageToken() string {
 	return ""
 }
 
-// Tells any caller who the node takes it for.
+// Tells any caller how the node has identified it.
 type GetCallerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -580,8 +582,9 @@ func (x *GetCallerResponse) GetGrants() bool {
 	return false
 }
 
-// The calls that this node has denied, oldest first. Ask every node for the whole record.
-// A reply may stop early; ask again from just after its last time, until one is empty.
+// The calls that this node has denied, oldest first. Ask every node for the whole record. A reply
+// may be incomplete. Ask again, starting just after the time of its last entry, until a reply is
+// empty.
 type ListDenialsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
@@ -670,13 +673,13 @@ func (x *ListDenialsResponse) GetDenials() []*Denial {
 	return nil
 }
 
-// It stands for all calls of one kind that one caller was denied within a few seconds.
+// One Denial summarises all calls of one kind that one caller was denied within a few seconds.
 type Denial struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // of the first
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // the time of the first such call
 	Who           *Actor                 `protobuf:"bytes,2,opt,name=who,proto3" json:"who,omitempty"`                      // with no valid credential, only `name` is set, to the caller's address
 	Call          string                 `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
-	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"` // the error of the first
+	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"` // the error of the first such call
 	Count         int64                  `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

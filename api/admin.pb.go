@@ -28,11 +28,15 @@ type OwnershipState int32
 const (
 	OwnershipState_OWNERSHIP_STATE_UNSPECIFIED OwnershipState = 0
 	OwnershipState_OWNERSHIP_STATE_UNCHECKED   OwnershipState = 1 // it has started cold, and grants nothing until it has read its records
-	OwnershipState_OWNERSHIP_STATE_WAITING     OwnershipState = 2 // it grants, and leaves time for a running original before it deletes
-	OwnershipState_OWNERSHIP_STATE_OWNER       OwnershipState = 3
-	OwnershipState_OWNERSHIP_STATE_MISSING     OwnershipState = 4 // a bucket says that it has no record; nothing is deleted
-	OwnershipState_OWNERSHIP_STATE_FOREIGN     OwnershipState = 5 // a record is of another history; nothing is granted or deleted
-	OwnershipState_OWNERSHIP_STATE_STALE       OwnershipState = 6 // a bucket lacks a record that it had confirmed, so it is a copy; no layer is made or deleted
+	// The shard grants, but does not yet delete. In case it is a copy, it leaves time for the
+	// original to write its record.
+	OwnershipState_OWNERSHIP_STATE_WAITING OwnershipState = 2
+	OwnershipState_OWNERSHIP_STATE_OWNER   OwnershipState = 3
+	OwnershipState_OWNERSHIP_STATE_MISSING OwnershipState = 4 // a bucket says that it has no record; nothing is deleted
+	OwnershipState_OWNERSHIP_STATE_FOREIGN OwnershipState = 5 // a record belongs to another history; nothing is granted or deleted
+	// A bucket lacks a record that was confirmed as written, so the bucket is a copy. No layer is
+	// made or deleted.
+	OwnershipState_OWNERSHIP_STATE_STALE OwnershipState = 6
 )
 
 // Enum value maps for OwnershipState.
@@ -90,7 +94,7 @@ const (
 	Duty_DUTY_UNSPECIFIED Duty = 0
 	Duty_DUTY_IN_SERVICE  Duty = 1
 	Duty_DUTY_DRAINING    Duty = 2 // its replicas move to other nodes
-	Duty_DUTY_REMOVED     Duty = 3 // likewise, and then it is no longer listed
+	Duty_DUTY_REMOVED     Duty = 3 // as for draining, and then the node is no longer listed
 )
 
 // Enum value maps for Duty.
@@ -227,10 +231,13 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 }
 
 type ResumeCollectorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"` // needed after a restore: what the backup does not know may now be deleted
-	Alarm         bool                   `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`      // needed if an alarm and an operator have both paused it; restored implies it
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Must be set after a restore. It confirms that layers which the backup does not know may now be
+	// deleted.
+	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Must be set if both an alarm and an operator have paused the collector. `restored` implies it.
+	Alarm         bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,30 +375,32 @@ func (x *GetCollectorRequest) GetShard() uint32 {
 
 type GetCollectorResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Paused            string                 `protobuf:"bytes,1,opt,name=paused,proto3" json:"paused,omitempty"`                                                   // why; empty while it runs
-	Proposed          int64                  `protobuf:"varint,2,opt,name=proposed,proto3" json:"proposed,omitempty"`                                              // layers waiting for the recheck, counted up to 100,000
-	Condemned         int64                  `protobuf:"varint,3,opt,name=condemned,proto3" json:"condemned,omitempty"`                                            // layers waiting for the store, likewise
+	Paused            string                 `protobuf:"bytes,1,opt,name=paused,proto3" json:"paused,omitempty"`                                                   // why the collector is paused; empty while it runs
+	Proposed          int64                  `protobuf:"varint,2,opt,name=proposed,proto3" json:"proposed,omitempty"`                                              // proposed layers that wait to be condemned, counted up to 100,000
+	Condemned         int64                  `protobuf:"varint,3,opt,name=condemned,proto3" json:"condemned,omitempty"`                                            // condemned layers that wait to be deleted, counted up to 100,000
 	OldestCondemnedMs int64                  `protobuf:"varint,4,opt,name=oldest_condemned_ms,json=oldestCondemnedMs,proto3" json:"oldest_condemned_ms,omitempty"` // the age of the oldest of those
 	DeletedLayers     int64                  `protobuf:"varint,5,opt,name=deleted_layers,json=deletedLayers,proto3" json:"deleted_layers,omitempty"`               // since the shard was made
 	DeletedBytes      int64                  `protobuf:"varint,6,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	Layers            int64                  `protobuf:"varint,7,opt,name=layers,proto3" json:"layers,omitempty"` // not yet deleted
-	Bytes             int64                  `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`   // of those that were sealed
+	Bytes             int64                  `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`   // the total size of those layers that were sealed
 	Snapshots         int64                  `protobuf:"varint,9,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Holds             int64                  `protobuf:"varint,10,opt,name=holds,proto3" json:"holds,omitempty"`
 	Links             int64                  `protobuf:"varint,11,opt,name=links,proto3" json:"links,omitempty"`
 	FullMarks         int64                  `protobuf:"varint,12,opt,name=full_marks,json=fullMarks,proto3" json:"full_marks,omitempty"`          // finished since the shard was made
 	LastMarkMs        int64                  `protobuf:"varint,13,opt,name=last_mark_ms,json=lastMarkMs,proto3" json:"last_mark_ms,omitempty"`     // how long the last one took
-	MarkedLayers      int64                  `protobuf:"varint,14,opt,name=marked_layers,json=markedLayers,proto3" json:"marked_layers,omitempty"` // seen so far by the one under way
+	MarkedLayers      int64                  `protobuf:"varint,14,opt,name=marked_layers,json=markedLayers,proto3" json:"marked_layers,omitempty"` // layers that the full mark in progress has scanned so far
 	HorizonUnixMs     int64                  `protobuf:"varint,15,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
-	OldestGarbageMs   int64                  `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"` // the longest that anything has waited for the recheck, the store or another shard
-	BackupEveryMs     int64                  `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`       // only on shard 0, and if it has a schedule
-	BackupUnixMs      int64                  `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`          // when the newest complete backup began, as that schedule last saw
-	Problems          []*Problem             `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                         // of the shard
-	Ownership         *Ownership             `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Losses            *Losses                `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
-	ExpiredSnapshots  int64                  `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The longest time for which any garbage has been waiting to be condemned, to be deleted, or for
+	// another shard.
+	OldestGarbageMs  int64      `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
+	BackupEveryMs    int64      `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"` // only on shard 0, and if it has a schedule
+	BackupUnixMs     int64      `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`    // when the newest complete backup began, as that schedule last saw
+	Problems         []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                   // of the shard
+	Ownership        *Ownership `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Losses           *Losses    `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
+	ExpiredSnapshots int64      `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetCollectorResponse) Reset() {
@@ -580,12 +589,14 @@ func (x *GetCollectorResponse) GetExpiredSnapshots() int64 {
 
 // Whether this history of a shard owns the bucket.
 type Ownership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         OwnershipState         `protobuf:"varint,1,opt,name=state,proto3,enum=tidemark.v1.OwnershipState" json:"state,omitempty"`
-	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
-	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
-	Problem       *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
-	Confirmed     bool                   `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"` // it has written its record, or found it unchanged after the wait
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	State   OwnershipState         `protobuf:"varint,1,opt,name=state,proto3,enum=tidemark.v1.OwnershipState" json:"state,omitempty"`
+	Records []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
+	Shards  uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
+	Problem *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The shard has written its ownership record, or has found it unchanged after the wait that
+	// follows a cold start.
+	Confirmed     bool `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,8 +666,8 @@ func (x *Ownership) GetConfirmed() bool {
 	return false
 }
 
-// Lets a shard replace records that are foreign, missing or stale. It then recovers, as after a forced
-// start. It changes nothing on a shard that needs no takeover.
+// Lets a shard replace ownership records that are foreign, missing or stale. It then recovers, as
+// after a forced start. It changes nothing on a shard that needs no takeover.
 type TakeOverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -751,7 +762,7 @@ type Losses struct {
 	MissingLayers      int64                  `protobuf:"varint,1,opt,name=missing_layers,json=missingLayers,proto3" json:"missing_layers,omitempty"`                // sealed layers with no object, and parents that another shard has lost
 	UnaccountedObjects int64                  `protobuf:"varint,2,opt,name=unaccounted_objects,json=unaccountedObjects,proto3" json:"unaccounted_objects,omitempty"` // layers in the bucket that this catalog never issued
 	UnaccountedBytes   int64                  `protobuf:"varint,3,opt,name=unaccounted_bytes,json=unaccountedBytes,proto3" json:"unaccounted_bytes,omitempty"`
-	FoundBefore        uint64                 `protobuf:"varint,4,opt,name=found_before,json=foundBefore,proto3" json:"found_before,omitempty"` // names these findings to AcceptLoss
+	FoundBefore        uint64                 `protobuf:"varint,4,opt,name=found_before,json=foundBefore,proto3" json:"found_before,omitempty"` // pass this to AcceptLoss, so that it acts only on these findings
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -814,7 +825,7 @@ func (x *Losses) GetFoundBefore() uint64 {
 	return 0
 }
 
-// Drops missing layers, with the snapshots, holds and names that rest on them, and deletes the
+// Drops missing layers, with the snapshots, holds and names that depend on them, and deletes the
 // objects that are unaccounted for. Repeat it with `next` until that is empty.
 type AcceptLossRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -958,11 +969,13 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards        []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`  // in order
-	Copies        uint32                 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"` // the fewest that a shard should have: `replicas`, unless there were fewer founders; 0 with PostgreSQL
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repository string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
+	Nodes      []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards     []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"` // in order
+	// The fewest replicas that a shard should have. It is the setting `replicas`, unless there were
+	// fewer founders. It is 0 with PostgreSQL.
+	Copies        uint32 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,7 +1041,7 @@ func (x *GetStatusResponse) GetCopies() uint32 {
 type ShardStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why there is no collector below
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why `collector` is absent
 	Collector     *GetCollectorResponse  `protobuf:"bytes,3,opt,name=collector,proto3" json:"collector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1269,15 +1282,16 @@ func (x *CheckRequest) GetReadWhole() bool {
 }
 
 type CheckResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
-	Filler        int64                  `protobuf:"varint,2,opt,name=filler,proto3" json:"filler,omitempty"`
-	Objects       int64                  `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"` // a layer in parts counts once
-	Read          int64                  `protobuf:"varint,15,opt,name=read,proto3" json:"read,omitempty"`      // layers of the sample
-	Strays        int64                  `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"`   // objects of deleted layers; the reconciler removes them
-	ProblemCount  int64                  `protobuf:"varint,5,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
-	Problems      []string               `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`         // the first hundred
-	Unaccounted   int64                  `protobuf:"varint,10,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"` // layers in the bucket that this catalog never issued; they stay until AcceptLoss
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Layers  int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
+	Filler  int64                  `protobuf:"varint,2,opt,name=filler,proto3" json:"filler,omitempty"`
+	Objects int64                  `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"` // a layer in parts counts once
+	Read    int64                  `protobuf:"varint,15,opt,name=read,proto3" json:"read,omitempty"`      // how many layers were read for the sample
+	// orphan objects, which belong to deleted layers; the bucket scan removes them
+	Strays        int64    `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"`
+	ProblemCount  int64    `protobuf:"varint,5,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
+	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`         // the first hundred
+	Unaccounted   int64    `protobuf:"varint,10,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"` // layers in the bucket that this catalog never issued; they stay until AcceptLoss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1424,7 +1438,7 @@ func (x *SetNodeDutyRequest) GetDuty() Duty {
 
 type SetNodeDutyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"` // that have a replica on the node
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"` // the shards that still have a replica on the node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,8 +1586,9 @@ func (x *BackUpShardResponse) GetBytes() int64 {
 	return 0
 }
 
-// After a restore or a forced start, the shards come to agree with each other and with the bucket by
-// themselves, and then grant. This fails with `unavailable` until they have.
+// After a restore or a forced start, the shards recover by themselves: they come to agree with each
+// other and with the bucket, and then they grant again. This call fails with `unavailable` until
+// they have.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1611,8 +1626,9 @@ func (*SettleRequest) Descriptor() ([]byte, []int) {
 }
 
 type SettleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Dropped             `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"` // in order; empty unless such a shard waits to be resumed
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// one for each shard, in order; empty unless a recovered shard waits to be resumed
+	Shards        []*Dropped `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,7 +1670,7 @@ func (x *SettleResponse) GetShards() []*Dropped {
 	return nil
 }
 
-// What settling has taken from a shard.
+// What recovery has dropped from a shard.
 type Dropped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
@@ -1723,8 +1739,8 @@ func (x *Dropped) GetNames() int64 {
 	return 0
 }
 
-// Adds sealed layers that have no objects, to measure a big catalog. Their kind is "filler".
-// Nodes refuse it unless `testing.filler` is set.
+// Adds synthetic rows, which are sealed layers that have no objects, to measure a big catalog.
+// Their kind is "filler". Nodes refuse it unless `testing.filler` is set.
 type LoadFillerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`

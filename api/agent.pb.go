@@ -38,7 +38,7 @@ type Volume struct {
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`                                            // the size of its chain in the bucket
 	VisibleBytes  int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
 	Error         string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
-	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // under which it is checkpointed, if it has a grant
+	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // the terms under which it is checkpointed, if it has a grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,9 +157,9 @@ func (x *Volume) GetTerms() *Terms {
 	return nil
 }
 
-// Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
-// If the name is open from a request with the same fields, the reply is that volume as it is
-// now. If it is open from another, the error is `already_exists`.
+// Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
+// request with the same fields has already opened the name, the reply is that volume as it is now.
+// If a different request has, the error is `already_exists`.
 type OpenVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -309,7 +309,7 @@ type CreateVolumeRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Files         map[string]int64       `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
 	Memory        *string                `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
-	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // one that names a namespace, and no snapshot
+	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // a grant that names a namespace, and no snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,8 +416,8 @@ func (x *CreateVolumeResponse) GetVolume() *Volume {
 	return nil
 }
 
-// Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
-// namespace that the volume has been writing to, and need name no snapshot.
+// Gives a volume the terms of a new grant, for its next checkpoints. The grant names the namespace
+// that the volume has been writing to, and does not have to name a snapshot.
 type ExtendVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -651,7 +651,8 @@ type CheckpointVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-	// the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot.
+	// the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
+	// makes a snapshot.
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1217,7 +1218,7 @@ type GetAgentStatusResponse struct {
 	ServerPid     int32                  `protobuf:"varint,4,opt,name=server_pid,json=serverPid,proto3" json:"server_pid,omitempty"` // the process that serves the files, and is replaced if it dies
 	Volumes       int32                  `protobuf:"varint,5,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	ResidentBytes int64                  `protobuf:"varint,6,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"` // the server's memory
-	Lacks         []string               `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`                                       // what this kernel cannot do, and what follows from that
+	Lacks         []string               `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`                                       // the features that this kernel lacks, and what follows from each
 	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -26,10 +26,10 @@ const (
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why it did not answer; the next three are then empty
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why the node did not answer; the next three fields are then empty
 	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
-	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // Pin and AddLayers, since the node started
+	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // the latency of Pin and AddLayers, since the node started
 	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Duty          string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
 	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
@@ -188,7 +188,7 @@ type ReplicaStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`  // opening, waiting, damaged or running
-	Why           string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`      // it does not run
+	Why           string                 `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`      // why it is not running
 	Ready         bool                   `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"` // it runs, keeps up and has a vote
 	Lag           int64                  `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`     // commits that another replica has reported, and this one lacks
 	unknownFields protoimpl.UnknownFields
@@ -263,7 +263,7 @@ func (x *ReplicaStatus) GetLag() int64 {
 type LatencyBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UpToMs        float64                `protobuf:"fixed64,1,opt,name=up_to_ms,json=upToMs,proto3" json:"up_to_ms,omitempty"` // 0 in the last bucket, which has no bound
-	Calls         int64                  `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`                    // with those of the buckets before it
+	Calls         int64                  `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`                    // cumulative: it includes the calls of the earlier buckets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,7 +312,8 @@ func (x *LatencyBucket) GetCalls() int64 {
 	return 0
 }
 
-// Weighs what the holders that have stopped sending heartbeats keep from being reclaimed.
+// Lists the suspects, which are the holders that have stopped sending heartbeats, with the bytes
+// that each keeps from being reclaimed.
 type ListSuspectsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -350,11 +351,12 @@ func (*ListSuspectsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListSuspectsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Suspects      []*Suspect             `protobuf:"bytes,2,rep,name=suspects,proto3" json:"suspects,omitempty"`                           // the 1,000 that have been silent for longest, heaviest first
-	PinnedBytes   int64                  `protobuf:"varint,3,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"` // what fencing all of those would free, at least
-	Incomplete    string                 `protobuf:"bytes,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                       // why some holds were not weighed
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// the 1,000 that have been silent for longest, those that keep the most bytes first
+	Suspects      []*Suspect `protobuf:"bytes,2,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	PinnedBytes   int64      `protobuf:"varint,3,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"` // what fencing all of those would free, at least
+	Incomplete    string     `protobuf:"bytes,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                       // why some holds were not counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,8 +423,8 @@ type Suspect struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder *Holder                `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Holds  int64                  `protobuf:"varint,2,opt,name=holds,proto3" json:"holds,omitempty"`
-	// Of the layers in its chains that only suspects keep. One that two suspects keep counts
-	// for both.
+	// The size of the layers in its chains that only suspects keep. A layer that two suspects keep
+	// counts for both.
 	PinnedBytes   int64 `protobuf:"varint,3,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,7 +547,7 @@ type ExplainLayerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`         // the one that was asked about, or the snapshot's head
 	Relatives     []*Relative            `protobuf:"bytes,2,rep,name=relatives,proto3" json:"relatives,omitempty"` // a tree, each after its parent
-	Holders       []*Holder              `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`     // of their holds
+	Holders       []*Holder              `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`     // the holders of the relatives' holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,7 +606,7 @@ func (x *ExplainLayerResponse) GetHolders() []*Holder {
 type Relative struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         *Layer                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // of which it is the head; without their labels
+	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // the snapshots whose head it is, without their labels
 	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`        // it has children, snapshots or holds that were left out
 	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"` // once it is condemned

@@ -28,7 +28,7 @@ type AddForwardedRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Request               *AddLayersRequest      `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	ParentPublishedUnixMs int64                  `protobuf:"varint,14,opt,name=parent_published_unix_ms,json=parentPublishedUnixMs,proto3" json:"parent_published_unix_ms,omitempty"` // snapshots of the new layers must come after this
+	ParentPublishedUnixMs int64                  `protobuf:"varint,14,opt,name=parent_published_unix_ms,json=parentPublishedUnixMs,proto3" json:"parent_published_unix_ms,omitempty"` // snapshots of the new layers must be dated after this
 	// What the sending shard found when it authorised the request. It does so again for each retry.
 	Terms          *Terms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	Refusal        string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"` // a reason, such as "not_granted", or empty
@@ -117,8 +117,9 @@ func (x *AddForwardedRequest) GetNamespace() string {
 	return ""
 }
 
-// Asks for a snapshot, even a deleted one. For a layer, the reply has only the creation time
-// of the latest snapshot of it, or of its nearest ancestor that has had one.
+// Asks for a snapshot, even a deleted one, to learn its age. Given a layer's ID, the reply has only
+// a creation time: that of the latest snapshot of that layer, or of its nearest ancestor that has
+// had a snapshot.
 type LookUpAgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -530,8 +531,8 @@ func (x *GetOwnershipRequest) GetShard() uint32 {
 	return 0
 }
 
-// A node that is about to take the shard's majority away has it stop granting, and write its
-// ownership record one last time.
+// Makes the shard stop granting and write its final ownership record. A node sends this when it is
+// about to stop, if that will leave the shard without a majority.
 type WriteFinalRecordRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -692,7 +693,8 @@ func (x *CountShardsResponse) GetShards() uint32 {
 	return 0
 }
 
-// A shard tells shard 0 how it is doing, and hears of all that have lately done the same.
+// A shard reports its load to shard 0, and gets back the loads that all shards have recently
+// reported.
 type ShardLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -873,7 +875,7 @@ type JoinShardResponse struct {
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	HorizonUnixMs int64                  `protobuf:"varint,3,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	Fenced        []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`              // empty on the last page
-	GoneBack      bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"` // some shard has, so there may be forgotten holders
+	GoneBack      bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"` // some shard has gone back in time, so there may be forgotten holders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,15 +1139,16 @@ func (x *ListHostsResponse) GetMore() bool {
 	return false
 }
 
-// A step of Settle. It is not for admins, because finishing too soon lets a layer be deleted early.
-// With neither step, it only asks.
+// One step of a shard's recovery. Admins cannot call it, because finishing too soon lets a layer be
+// deleted early. A request with no step set only asks for the shard's state.
 type RecoverShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                                         // one page of a pass
-	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                                              // the last page's `next`
-	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"`                     // lets the shard grant, if it has this version
-	RepeatPinsOn  *uint32                `protobuf:"varint,6,opt,name=repeat_pins_on,json=repeatPinsOn,proto3,oneof" json:"repeat_pins_on,omitempty"` // one page of the live links whose parents are on that shard
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Repair   bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
+	From     []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
+	FinishAt uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
+	// repeat the pins of one page of the live links whose parents are on that shard
+	RepeatPinsOn  *uint32 `protobuf:"varint,6,opt,name=repeat_pins_on,json=repeatPinsOn,proto3,oneof" json:"repeat_pins_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,10 +1224,10 @@ type RecoverShardResponse struct {
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
-	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // the operator has yet to resume
+	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // an operator has not yet resumed the collector
 	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // new after each change, and not 0 after a pass
-	Broken        []*Link                `protobuf:"bytes,51,rep,name=broken,proto3" json:"broken,omitempty"`                     // the links of that page whose parents are not whole
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // changes with every repair, and is not 0 after a complete pass
+	Broken        []*Link                `protobuf:"bytes,51,rep,name=broken,proto3" json:"broken,omitempty"`                     // the links of that page whose parents are gone or have a missing layer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,7 +1318,7 @@ func (x *RecoverShardResponse) GetBroken() []*Link {
 	return nil
 }
 
-// A link's pin.
+// Identifies the pin by which a link holds its parent.
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1376,15 +1379,16 @@ func (x *Link) GetParentSerial() uint64 {
 	return 0
 }
 
-// What the caller counts on this shard for, and either of them may have lost.
+// Repeats what the calling shard has asked of this one, because either of them may have lost it by
+// going back in time.
 type ResyncRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`         // to pin again
+	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`         // the links whose parents are to be pinned again
 	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to prepare again
 	Intent        uint64                 `protobuf:"varint,4,opt,name=intent,proto3" json:"intent,omitempty"`
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
-	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"` // that have holds; only for shard 0
+	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the holders that have holds on the caller; only for shard 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,7 +1469,7 @@ type ResyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`     // these tokens can get no hold
 	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`     // these parents are gone, or their chains have a missing layer
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"` // of `named`
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"` // the serials in `named` whose snapshots are gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,8 +1525,9 @@ func (x *ResyncResponse) GetGone() []uint64 {
 	return nil
 }
 
-// This shard once made these pins. What are its links to those parents now? An answer that lets
-// a hold go takes two calls, with a write of the shard's ownership record in between.
+// Asks a shard which links it has now to the parents of some pins that it once made. An answer that
+// would let a hold be released takes two calls, and the shard must write its ownership record
+// between them.
 type FindLinksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1585,7 +1590,7 @@ func (x *FindLinksRequest) GetChallenge() *RecordChallenge {
 
 type FindLinksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"`     // one for each, with a token of zeros if there is none
+	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"`     // one for each link asked about, with a token of zeros if there is none
 	Challenge     *RecordChallenge       `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"` // in place of an answer: ask again soon, with this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1635,7 +1640,8 @@ func (x *FindLinksResponse) GetChallenge() *RecordChallenge {
 	return nil
 }
 
-// It stands for any write of the record that one epoch prepares from now on.
+// A point in one epoch's sequence of writes of the ownership record. Any write that the epoch
+// prepares after this point meets the challenge.
 type RecordChallenge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         string                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1725,7 +1731,8 @@ func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
-// For a layer of another shard, it reads this shard's link to it.
+// Reads the references of some layers. For a layer of another shard, it reads those of this shard's
+// link to it.
 type ReadReferencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2090,7 +2097,8 @@ func (x *ReadHoldersResponse) GetSuspects() int64 {
 	return 0
 }
 
-// The reply has a suspect for each number, in order and without its holder.
+// Asks how many bytes some holders keep on one shard. The reply has a Suspect for each number, in
+// order, without its `holder`.
 type WeighHoldersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2143,7 +2151,8 @@ func (x *WeighHoldersRequest) GetNumbers() []uint32 {
 	return nil
 }
 
-// The steps that keep a name from pointing to a deleted snapshot; see internal/catalog/names/names.go.
+// An intent to point a name at a snapshot. It is used by the steps that keep a name from pointing
+// to a deleted snapshot; see internal/catalog/names/names.go.
 type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -2237,10 +2246,10 @@ func (*IntentResponse) Descriptor() ([]byte, []int) {
 type UsageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	ColdStart     uint64                 `protobuf:"varint,2,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"` // the shard's last
+	ColdStart     uint64                 `protobuf:"varint,2,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"` // identifies the shard's last cold start
 	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                        // it rises with each report
 	Accounts      []*AccountReport       `protobuf:"bytes,4,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	SharesAfter   *string                `protobuf:"bytes,5,opt,name=shares_after,json=sharesAfter,proto3,oneof" json:"shares_after,omitempty"`  // asks for a page of the accounts that shard 0 has from this shard
+	SharesAfter   *string                `protobuf:"bytes,5,opt,name=shares_after,json=sharesAfter,proto3,oneof" json:"shares_after,omitempty"`  // asks for a page of the accounts for which shard 0 has usage from this shard
 	PoliciesAfter uint64                 `protobuf:"varint,6,opt,name=policies_after,json=policiesAfter,proto3" json:"policies_after,omitempty"` // the last `changed` that the shard has copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2509,7 +2518,7 @@ func (x *UsageReply) GetMorePolicies() bool {
 
 type AccountReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counted       []int64                `protobuf:"varint,1,rep,packed,name=counted,proto3" json:"counted,omitempty"` // what was reported, and the wants that are granted
+	Counted       []int64                `protobuf:"varint,1,rep,packed,name=counted,proto3" json:"counted,omitempty"` // the reported usage, plus the wants that were granted
 	Answers       []*WantAnswer          `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`         // one for each want
 	Policy        *AccountPolicy         `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2570,7 +2579,7 @@ func (x *AccountReply) GetPolicy() *AccountPolicy {
 type WantAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
-	Resource      uint32                 `protobuf:"varint,2,opt,name=resource,proto3" json:"resource,omitempty"` // otherwise, the one that has no room
+	Resource      uint32                 `protobuf:"varint,2,opt,name=resource,proto3" json:"resource,omitempty"` // if it is not granted, the resource that has no room
 	Limit         int64                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2630,9 +2639,9 @@ func (x *WantAnswer) GetLimit() int64 {
 type AccountPolicy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`                                 // its own
+	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`                                 // the account's own quota, without the defaults
 	RuleVersion   uint64                 `protobuf:"varint,3,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // 0 if it has no retention rule
-	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                            // a serial of shard 0's
+	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                            // the serial number on shard 0 of the last change
 	Full          uint64                 `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`                                  // a bit for each resource that is at its limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2833,8 +2842,8 @@ type ReadRetentionResponse struct {
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // never empty
 	Rule          *RetentionRule         `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Shards        []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // that have reported snapshots of the namespace
-	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // by shard 0's horizon
+	Shards        []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // the shards that have reported snapshots of the namespace
+	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time, as derived from shard 0's horizon
 	Paused        string                 `protobuf:"bytes,6,opt,name=paused,proto3" json:"paused,omitempty"`                           // why shard 0's rules and names must not be acted on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2993,7 +3002,8 @@ func (x *ReadClockResponse) GetNowUnixMs() int64 {
 	return 0
 }
 
-// Which of these snapshots are whole, and have no expiry? With none, it only checks the shard.
+// Asks which of these snapshots have no missing layer and no expiry. With an empty list, it only
+// checks that the shard can answer.
 type CheckKeptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3096,8 +3106,8 @@ type DeleteDueRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	RuleVersion   uint64                 `protobuf:"varint,4,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // of the rule that chose them, or 0 if they have expired
-	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`     // for those that have expired
+	RuleVersion   uint64                 `protobuf:"varint,4,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // the version of the rule that chose them, or 0 if they have expired
+	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`     // the time by which expiry is judged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3307,7 +3317,7 @@ func (x *ClearSnapshotsResponse) GetPaused() string {
 	return ""
 }
 
-// In these two, a page token is the last ID that the shard returned.
+// In this request and the next, a page token is the last ID that the shard returned.
 type ListShardHoldsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3361,10 +3371,12 @@ func (x *ListShardHoldsRequest) GetRequest() *ListHoldsRequest {
 }
 
 type ListShardSnapshotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Request       *ListSnapshotsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Share         string                 `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"` // whose turn at the shard's listings this takes; empty for admins and nodes, who need none
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Request *ListSnapshotsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The caller whose share of the shard's listings this request uses. It is empty for admins and
+	// nodes, which are not limited.
+	Share         string `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

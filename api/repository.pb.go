@@ -111,9 +111,10 @@ type LayerSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "memory", "disk", or another name of the caller's. That of an encrypted layer ends with ";key="
 	// and a check of its key; see docs/how-to/encryption.md.
-	Kind   string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // of the stored bytes
-	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"` // of the stored bytes, in hex; with parts, of their SHA-256s end to end
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Size int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"` // of the stored bytes
+	// the hash of the stored bytes, in hex; with parts, the hash of their concatenated SHA-256s
+	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
 	// power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
 	// at most 32 parts, or 512 of 4 GiB.
@@ -346,7 +347,7 @@ type Holder struct {
 	UnheardMs          int64                  `protobuf:"varint,8,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"` // since its last heartbeat, or since shard 0 changed its leader
 	Suspect            bool                   `protobuf:"varint,9,opt,name=suspect,proto3" json:"suspect,omitempty"`                      // it has missed its heartbeats; it keeps its holds and is served as before
 	SuspectSinceUnixMs int64                  `protobuf:"varint,10,opt,name=suspect_since_unix_ms,json=suspectSinceUnixMs,proto3" json:"suspect_since_unix_ms,omitempty"`
-	NotFencedBecause   string                 `protobuf:"bytes,11,opt,name=not_fenced_because,json=notFencedBecause,proto3" json:"not_fenced_because,omitempty"` // what came of the fence agent's last turn
+	NotFencedBecause   string                 `protobuf:"bytes,11,opt,name=not_fenced_because,json=notFencedBecause,proto3" json:"not_fenced_because,omitempty"` // the outcome of the fence agent's last attempt
 	FencedBy           *Actor                 `protobuf:"bytes,20,opt,name=fenced_by,json=fencedBy,proto3" json:"fenced_by,omitempty"`                           // absent if the fence agent did it, or the cluster has no credentials
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -556,12 +557,13 @@ type Snapshot struct {
 	Head          string                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty means "default"
 	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // a retry that comes after the deletion says so; it never publishes again
-	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`  // decided by the catalog; see `follows` and `copy_of` in PublishRequest
-	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`                                           // of the whole chain, shared layers too; only in a listing with `sizes`
-	Depth         int32                  `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                         // the number of layers, likewise
-	Missing       bool                   `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                    // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
-	ExpiresUnixMs int64                  `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
+	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`                                    // a retry that comes after the deletion says so; it never publishes again
+	CreatedUnixMs int64                  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"` // decided by the catalog; see `follows` and `copy_of` in PublishRequest
+	// the size of the whole chain, including shared layers; only in a listing with `sizes`
+	Size          int64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	Depth         int32 `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                         // the number of layers; only in a listing with `sizes`
+	Missing       bool  `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                    // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
+	ExpiresUnixMs int64 `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
 	// Set only if the clocks disagreed when it was published: the latest time at which that may
 	// have been. Retention counts its age from this.
 	LatestCreatedUnixMs int64  `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
@@ -688,12 +690,12 @@ func (x *Snapshot) GetPublishedBy() *Actor {
 type Terms struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`                                                                                 // the ID of the API key that signed the grant
-	Token          string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                                                             // the grant's
+	Token          string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                                                             // the grant's token
 	Snapshot       string                 `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                                                       // the one that the grant named, if any
 	Namespace      string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`                                                                     // where the host may write; empty if it may only read
 	Labels         map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // every snapshot that it publishes gets these
 	HostLabels     []string               `protobuf:"bytes,6,rep,name=host_labels,json=hostLabels,proto3" json:"host_labels,omitempty"`                                                 // the names of further labels, whose values the host may choose
-	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // for writing
+	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // the time after which the host may no longer write
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -853,9 +855,10 @@ type Caller struct {
 	Credential string                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"` // the ID of a certificate or of an API key
 	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Role       string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"` // "host", "user" or "admin"
-	// A user's namespaces. One that ends in "*" stands for all that begin with the rest.
+	// The namespaces that a user may read. One that ends in "*" matches every namespace with that
+	// prefix.
 	Read          []string `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
-	Write         []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"` // these can be read too
+	Write         []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"` // the namespaces that a user may write, and also read
 	SignsGrants   bool     `protobuf:"varint,6,opt,name=signs_grants,json=signsGrants,proto3" json:"signs_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -933,8 +936,8 @@ func (x *Caller) GetSignsGrants() bool {
 	return false
 }
 
-// A holder is one life of one host. The same host and boot_id give the same holder, so an
-// agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody.
+// A holder is one boot of one host. The same host and boot_id give the same holder, so an agent
+// that restarts keeps its holds. A new boot_id gives a new holder and fences nobody.
 type RegisterHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1031,7 +1034,7 @@ func (x *RegisterHostResponse) GetHolder() string {
 	return ""
 }
 
-// How a rebooted host finds its earlier lives.
+// Lists holders. A rebooted host uses this to find the holders of its earlier boots.
 type ListHoldersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"` // if it ends in a slash, all hosts that start with it, such as "web-17/cli"
@@ -1144,8 +1147,8 @@ func (x *ListHoldersResponse) GetNextPageToken() string {
 	return ""
 }
 
-// Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
-// Only a suspect is ever given to the fence agent.
+// Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
+// a suspect if it stops. Only a suspect is ever given to the fence agent.
 type HeartbeatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -1348,19 +1351,22 @@ type PinRequest struct {
 	//
 	//	*PinRequest_Snapshot
 	//	*PinRequest_Layer
-	Target   isPinRequest_Target `protobuf_oneof:"target"`
-	Presign  bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                    // send URLs and a renewal too; it is not part of the request's identity
-	PackUrls bool                `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"` // likewise; the node may send packed_urls in place of each layer's transfer
-	Packed   bool                `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`                     // likewise; unless it sends transfers, the node may send packed_chain in place of chain
-	// A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
-	// identity, and a retry needs neither. A grant names this request's token and snapshot.
+	Target  isPinRequest_Target `protobuf_oneof:"target"`
+	Presign bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // asks for URLs and a renewal too; a retry with the same token may change it
+	// lets the node send packed_urls in place of each layer's transfer; a retry may change it
+	PackUrls bool `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"`
+	// lets the node send packed_chain in place of chain, unless it sends transfers; a retry may
+	// change it
+	Packed bool `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`
+	// A host needs a grant, or cites holds; see docs/how-to/grants.md. A retry with the same token
+	// may leave out both. A grant names this request's token and snapshot.
 	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Up to three live holds of the caller's, which together have the layers that the request names.
 	// A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot.
 	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	// The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
-	// as its head. It is not part of the request's identity.
+	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1501,13 +1507,14 @@ func (*PinRequest_Snapshot) isPinRequest_Target() {}
 func (*PinRequest_Layer) isPinRequest_Target() {}
 
 type PinResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`     // root first; empty if the hold is released
-	Renewal       *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
-	PackedUrls    *PackedURLs            `protobuf:"bytes,14,opt,name=packed_urls,json=packedUrls,proto3" json:"packed_urls,omitempty"`
-	PackedChain   *PackedChain           `protobuf:"bytes,15,opt,name=packed_chain,json=packedChain,proto3" json:"packed_chain,omitempty"`
-	EncryptionKey []byte                 `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // of the last layer, if that is encrypted; it opens the whole chain
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hold        *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Chain       []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`     // root first; empty if the hold is released
+	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
+	PackedUrls  *PackedURLs            `protobuf:"bytes,14,opt,name=packed_urls,json=packedUrls,proto3" json:"packed_urls,omitempty"`
+	PackedChain *PackedChain           `protobuf:"bytes,15,opt,name=packed_chain,json=packedChain,proto3" json:"packed_chain,omitempty"`
+	// the key of the last layer, if that is encrypted; it decrypts the whole chain
+	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,7 +1594,7 @@ func (x *PinResponse) GetEncryptionKey() []byte {
 // When and how to get the next URLs for a hold, with GetHold.
 type Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"` // long before these URLs expire
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"` // when to renew, which is long before these URLs expire
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                     // signed evidence of the hold; keep it as secret as the URLs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1643,7 +1650,7 @@ type PackedURLs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	Queries       []string               `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`       // one for each prefix
-	Places        []uint32               `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"` // of each object's prefix and query
+	Places        []uint32               `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"` // for each object, the index of its prefix and query
 	Signatures    []byte                 `protobuf:"bytes,4,opt,name=signatures,proto3" json:"signatures,omitempty"` // 32 bytes each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1774,7 +1781,7 @@ type GetHoldResponse struct {
 	Hold        *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`   // without `holder`; only `id` and `released`, if it is released or unconfirmed
 	Chain       []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // root first; only `id` and `transfer`, if it is unconfirmed
 	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
-	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the answer rests on the proof, so the hold may have ended since
+	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the URLs were signed on the proof alone, so the hold may have ended
 	// How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
 	// two layers do not count. It is a hint for merging, and may be too high or out of date.
 	SharedLayers  int32  `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
@@ -1862,7 +1869,7 @@ type PackedChain struct {
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Serials       []int64                `protobuf:"zigzag64,3,rep,packed,name=serials,proto3" json:"serials,omitempty"` // each as its difference from the one before
 	KindNames     []string               `protobuf:"bytes,4,rep,name=kind_names,json=kindNames,proto3" json:"kind_names,omitempty"`
-	Kinds         []uint32               `protobuf:"varint,5,rep,packed,name=kinds,proto3" json:"kinds,omitempty"` // places in kind_names
+	Kinds         []uint32               `protobuf:"varint,5,rep,packed,name=kinds,proto3" json:"kinds,omitempty"` // indexes into kind_names
 	Sizes         []int64                `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	Sha256S       []byte                 `protobuf:"bytes,7,opt,name=sha256s,proto3" json:"sha256s,omitempty"`                              // 32 bytes each
 	PartSizes     []int64                `protobuf:"varint,8,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"` // empty if no layer is in parts
@@ -2159,13 +2166,14 @@ type AddLayersRequest struct {
 	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
-	Hold       string   `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
-	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`                     // which pays for the layers until they are deleted; empty means "default"
+	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	// the namespace that pays for the layers until they are deleted; empty means "default"
+	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Grant      string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
 	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
 	// The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
-	// keeps it. It is not part of the request's identity.
+	// keeps it. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2531,8 +2539,8 @@ type PublishRequest struct {
 	Head      string                 `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	Namespace string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A snapshot is always younger than those of its ancestors. This names one more snapshot
-	// to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+	// A new snapshot is always dated after the snapshots of its ancestors. This field names one more
+	// snapshot, or a layer with snapshots, that it must be dated after. Those may already be deleted.
 	// Set it when a checkpoint does not descend from the one before, as after a merge.
 	Follows string `protobuf:"bytes,6,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The ID of a snapshot that has the same content, namespace and labels. The new one keeps
@@ -2867,7 +2875,7 @@ func (x *GetSnapshotRequest) GetCitedHolds() []string {
 type GetSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // whole, from one consistent view; it protects nothing
+	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // the whole chain, from one consistent view; reading it takes no hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2924,8 +2932,9 @@ type ListSnapshotsRequest struct {
 	Labels      map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
 	Sizes       bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
 	WithMissing bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
-	// For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
-	// while one has an alarm for a layer, since it could then show snapshots that cannot be restored.
+	// Set this if you delete all but the newest snapshots. The listing waits while a shard is
+	// recovering, and is refused while one has an alarm for a layer, since it could then show
+	// snapshots that cannot be restored.
 	OnlyIfIntact  bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3229,7 +3238,8 @@ func (x *SetNameResponse) GetPrevious() string {
 	return ""
 }
 
-// It protects nothing. If a Pin then finds the snapshot gone, the name has moved: ask again.
+// Returns the snapshot that a name points to. It takes no hold. If a Pin then finds the snapshot
+// gone, the name has moved, so ask again.
 type GetNameRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3506,7 +3516,7 @@ type GetTopologyResponse struct {
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
 	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                   // URLs
 	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                                                                                               // a URL for each shard, in order; empty while unknown
-	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the clock of the node that answered
+	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the time on the clock of the node that answered
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

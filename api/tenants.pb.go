@@ -29,15 +29,15 @@ const (
 // What a namespace or a host uses. Shards report it every second, so it can be that much behind.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The layers that the namespace added, from their sealing until their deletion from the
-	// bucket, even while only other namespaces' snapshots keep them.
+	// The size of the layers that the namespace added, from their sealing until their deletion from
+	// the bucket, even while only other namespaces' snapshots keep them.
 	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Snapshots   int64 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Names       int64 `protobuf:"varint,3,opt,name=names,proto3" json:"names,omitempty"` // "team/app:1" belongs to "team", and a name with no slash to "default"
 	// Layers that are not sealed. An abandoned one counts until its URLs have expired.
 	OpenUploads     int64 `protobuf:"varint,4,opt,name=open_uploads,json=openUploads,proto3" json:"open_uploads,omitempty"`
 	OpenUploadBytes int64 `protobuf:"varint,5,opt,name=open_upload_bytes,json=openUploadBytes,proto3" json:"open_upload_bytes,omitempty"` // their declared sizes
-	Holders         int64 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`                                          // of a host; a fenced one counts for one more hour
+	Holders         int64 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`                                          // the holders of a host; a fenced one counts for one more hour
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -119,7 +119,7 @@ func (x *Usage) GetHolders() int64 {
 // deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         *int64                 `protobuf:"varint,1,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`         // on stored_bytes and open_upload_bytes together
+	Bytes         *int64                 `protobuf:"varint,1,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`         // limits stored_bytes and open_upload_bytes together
 	Snapshots     *int64                 `protobuf:"varint,2,opt,name=snapshots,proto3,oneof" json:"snapshots,omitempty"` // only for a namespace
 	Names         *int64                 `protobuf:"varint,3,opt,name=names,proto3,oneof" json:"names,omitempty"`         // only for a namespace
 	OpenUploads   *int64                 `protobuf:"varint,4,opt,name=open_uploads,json=openUploads,proto3,oneof" json:"open_uploads,omitempty"`
@@ -656,7 +656,7 @@ type QuotaScope_NamespaceDefault struct {
 }
 
 type QuotaScope_HostDefault struct {
-	HostDefault bool `protobuf:"varint,4,opt,name=host_default,json=hostDefault,proto3,oneof"` // likewise for each host
+	HostDefault bool `protobuf:"varint,4,opt,name=host_default,json=hostDefault,proto3,oneof"` // the default for each host that has no such limit of its own
 }
 
 func (*QuotaScope_Namespace) isQuotaScope_Scope() {}

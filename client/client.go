@@ -36,17 +36,17 @@ var (
 type Config struct {
 	// Nodes are the URLs of some of the cluster's nodes.
 	Nodes []string
-	// Credential is the path of a file from `tidemark certs issue`. When a renewed
-	// one replaces that file, the Client takes it up.
+	// Credential is the path of a file from `tidemark certs issue`. When a renewed one replaces
+	// that file, the Client starts to use it.
 	Credential string
-	// APIKey is the secret from `tidemark api-key create`. With one, the caller is the
-	// key's bearer, even if there is a Credential too.
+	// APIKey is the secret from `tidemark api-key create`. If it is set, nodes identify the caller
+	// by the key, even if there is a Credential too.
 	APIKey string
 	// Authority is the path of the authority's certificate, by which a caller with no
 	// Credential trusts the nodes. The default is the system's authorities.
 	Authority string
-	// NodeHTTP and StoreHTTP replace the default HTTP clients. NodeHTTP cannot be
-	// combined with the three above, which it would have to present.
+	// NodeHTTP and StoreHTTP replace the default HTTP clients. NodeHTTP cannot be combined with
+	// Credential, APIKey or Authority, because those configure the default client.
 	NodeHTTP, StoreHTTP *http.Client
 }
 
@@ -54,13 +54,13 @@ type Config struct {
 type Client struct {
 	rpc   *route.Router
 	store *http.Client
-	// redeeming has the tokens of the grants whose requests are under way.
-	redeeming sync.Map
+	// grantsInUse is the set of tokens of the grants that a request in progress is using.
+	grantsInUse sync.Map
 
 	mu       sync.Mutex
-	owed     int // requests that could leave a hold behind
+	pending  int // the number of unfinished requests that could leave a hold behind
 	closing  bool
-	resolved chan struct{} // closed once closing and nothing is owed
+	resolved chan struct{} // closed once Close has been called and no request is unfinished
 }
 
 // New returns a Client. It does not wait for the cluster.
@@ -83,8 +83,8 @@ func New(cfg Config) (*Client, error) {
 // with tokens and holds left to the caller.
 func (c *Client) Raw() *route.Router { return c.rpc }
 
-// Register returns the holder for one life of one host. The same two names
-// give the same holder.
+// Register returns the holder for one boot of one host. Calling it again with the same host and
+// bootID returns the same holder.
 func (c *Client) Register(ctx context.Context, host, bootID string) (*Host, error) {
 	resp, err := c.rpc.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: bootID})
 	if err != nil {
@@ -96,7 +96,7 @@ func (c *Client) Register(ctx context.Context, host, bootID string) (*Host, erro
 // Host returns the Host of a holder that was registered earlier.
 func (c *Client) Host(holder string) *Host { return &Host{c: c, id: holder} }
 
-// Holders lists the lives of a host, or of all hosts if it is empty.
+// Holders lists the holders that a host has registered, or those of all hosts if host is empty.
 func (c *Client) Holders(ctx context.Context, host string) iter.Seq2[*api.Holder, error] {
 	return pages(func(token string) ([]*api.Holder, string, error) {
 		resp, err := c.rpc.ListHolders(ctx, &api.ListHoldersRequest{Host: host, PageSize: pageSize, PageToken: token})
@@ -104,8 +104,8 @@ func (c *Client) Holders(ctx context.Context, host string) iter.Seq2[*api.Holder
 	})
 }
 
-// MachineHolders lists the lives of a host and those of its parts, such as
-// "web-17/cli". When a machine is dead, all of these have to be fenced.
+// MachineHolders lists the holders of a host, and also those registered under names below it, such
+// as "web-17/cli" for "web-17". When a machine is dead, all of these have to be fenced.
 func (c *Client) MachineHolders(ctx context.Context, host string) iter.Seq2[*api.Holder, error] {
 	if host == "" || strings.HasSuffix(host, "/") {
 		return c.Holders(ctx, host)
@@ -121,15 +121,15 @@ func (c *Client) MachineHolders(ctx context.Context, host string) iter.Seq2[*api
 	}
 }
 
-// Fence attests that the holder can no longer run its VMs. All its holds end,
-// so fencing a host that still runs can take layers from under its VMs.
+// Fence attests that the holder can no longer run its VMs. All its holds end, so fencing a host
+// that still runs can let the collector delete layers that its VMs are using.
 func (c *Client) Fence(ctx context.Context, holder, reason string) error {
 	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Holder: holder, Reason: reason})
 	return err
 }
 
-// Snapshot returns a snapshot and its chain, root first, by ID or by name. It
-// protects nothing.
+// Snapshot returns a snapshot and its chain, root first, by ID or by name. It takes no hold, so the
+// chain may be deleted at any time.
 func (c *Client) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []*api.Layer, error) {
 	return c.snapshot(ctx, snapshot, nil)
 }
@@ -173,13 +173,13 @@ func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
 	return err
 }
 
-// Close waits until abandoned requests and failed releases are settled, or ctx
-// ends. It does not release the holds that callers have: their VMs may run on.
+// Close waits until every abandoned request and failed release has a final answer, or until ctx
+// ends. It does not release the holds that callers have, because their VMs may keep running.
 func (c *Client) Close(ctx context.Context) error {
 	defer c.store.CloseIdleConnections()
 	defer c.rpc.Close()
 	c.mu.Lock()
-	if !c.closing && c.owed == 0 {
+	if !c.closing && c.pending == 0 {
 		close(c.resolved)
 	}
 	c.closing = true
@@ -190,15 +190,15 @@ func (c *Client) Close(ctx context.Context) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owed > 0 {
-		return fmt.Errorf("unanswered requests (%d) may have left holds; list the holder's holds and release them: %w", c.owed, ctx.Err())
+	if c.pending > 0 {
+		return fmt.Errorf("unanswered requests (%d) may have left holds; list the holder's holds and release them: %w", c.pending, ctx.Err())
 	}
 	return nil
 }
 
 const pageSize = 1000
 
-// pages walks a listing. An error is the last thing that it yields.
+// pages iterates over the items of a paginated listing. It stops after it has yielded an error.
 func pages[T any](fetch func(token string) ([]*T, string, error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		for token := ""; ; {

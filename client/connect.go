@@ -57,8 +57,8 @@ func (cfg Config) tls() (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
 }
 
-// A bearer sends an API key with each request. It never does so without TLS, and a node
-// without TLS needs no key.
+// A bearer is an HTTP transport that adds an API key to each request. It never sends the key
+// without TLS. A node that runs without TLS does not ask for one.
 type bearer struct {
 	*http.Transport
 	header string

@@ -23,8 +23,9 @@ import (
 type Source struct {
 	Spec *api.LayerSpec
 	Data io.ReaderAt
-	// Key is the key with which Data is encrypted, if it is, and Spec.Kind must then end
-	// with its check. The key of a chain's last layer has to open the others.
+	// Key is the key with which Data is encrypted, or nil. If it is set, Spec.Kind must end with
+	// the key's check value. The key of a chain's last layer must be enough to decrypt all the
+	// layers below it.
 	Key []byte
 }
 
@@ -61,7 +62,8 @@ func (d *Draft) Layers() []*api.Layer { return d.layers }
 // must not change it.
 func (d *Draft) Request() *api.AddLayersRequest { return d.req }
 
-// PublishRequest is Request for the last Publish that was sent, or nil.
+// PublishRequest returns the last Publish request that was sent, or nil if there was none. The
+// caller must not change it.
 func (d *Draft) PublishRequest() *api.PublishRequest {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -125,8 +127,8 @@ func (d *Draft) Seal(ctx context.Context) error {
 	return err
 }
 
-// Open returns the Draft's own hold as a Hold, from which the whole chain can be
-// read once it is sealed. From then on release the Hold, which ends both.
+// Open returns the Draft's own hold as a Hold, from which the whole chain can be read once it is
+// sealed. After this call, release only the Hold, because the two share one hold.
 func (d *Draft) Open(ctx context.Context) (*Hold, error) {
 	h, err := d.c.OpenHold(ctx, d.ID())
 	if err != nil {
@@ -164,7 +166,8 @@ func (o PublishOptions) describes(req *api.PublishRequest) bool {
 		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL)
 }
 
-// milliseconds rounds away from zero, because the API takes 0 for "never".
+// milliseconds converts d to milliseconds. It never rounds a nonzero duration to 0, because the API
+// takes 0 to mean "never".
 func milliseconds(d time.Duration) int64 {
 	if d < 0 {
 		return min(d.Milliseconds(), -1)
@@ -185,7 +188,7 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 		}
 		req.CitedHolds = []string{d.ID()}
-		if o.Follows != "" || o.CopyOf != "" { // those are on a chain that the AddLayers cited
+		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain
 			req.CitedHolds = append(req.CitedHolds, d.req.CitedHolds[:min(len(d.req.CitedHolds), 2)]...)
 		}
 		d.publish = req

@@ -10,8 +10,9 @@ import (
 	"github.com/tidemark/tidemark/internal/security/apikey"
 )
 
-// ErrGrantUsed refuses a second use of a grant. A node would take that for a retry, and
-// answer with the first use's hold, which either user could then end under the other.
+// ErrGrantUsed is returned when a grant is used a second time. A node would treat the second use as
+// a retry and return the same hold, and then either user could release it while the other still
+// needed it.
 var ErrGrantUsed = fmt.Errorf("%w: the grant has been used, and makes only one hold; ask the scheduler for another", api.NotGranted)
 
 // A Grant lets one host make one hold. docs/how-to/grants.md has the rules.
@@ -83,20 +84,21 @@ func ParseGrant(text string) (Grant, error) {
 	return g, nil
 }
 
-// WithGrant returns the same holder, for one Pin, AddLayers or Begin under a grant.
-// An empty grant is none.
+// WithGrant returns a Host for the same holder that sends the grant with its Pin, AddLayers or
+// Begin call. An empty string means no grant.
 //
-// Use a grant once. A journalled Host refuses one whose hold is still in its journal.
+// Use a grant only once. A journalled Host refuses a grant whose hold is still in its journal.
 func (h *Host) WithGrant(grant string) *Host {
 	granted := *h
 	granted.grant = grant
 	return &granted
 }
 
-// Citing returns the same holder, with calls that rely on some of its live holds in place
-// of a grant. Every layer that a call names must be in the chain of one of them, and a new
-// hold inherits the terms of the first. Hosts that need grants, and users, must cite holds
-// to pin a layer or to build on one. It does no harm elsewhere.
+// Citing returns a Host for the same holder whose calls cite some of its live holds, instead of a
+// grant, to show that they are allowed. Every layer that a call names must be in the chain of one
+// of those holds, and a new hold inherits the terms of the first. Users, and hosts that need
+// grants, must cite holds to pin a layer or to build on one. For other callers, citing does no
+// harm.
 func (h *Host) Citing(holds ...string) *Host {
 	citing := *h
 	citing.grant = ""
@@ -118,7 +120,7 @@ func (h *Host) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []
 
 // GrantedSnapshot returns the ID of the snapshot that the Host's grant names, or "".
 func (h *Host) GrantedSnapshot() string {
-	g, _ := ParseGrant(h.grant) // the grant's use reports an error
+	g, _ := ParseGrant(h.grant) // an invalid grant is reported when it is used
 	return g.Snapshot
 }
 
@@ -134,7 +136,8 @@ func (h *Host) pinGranted(ctx context.Context, snapshot string) (*Hold, error) {
 	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: g.Snapshot}})
 }
 
-// newToken returns the token for a request that makes a hold. Call done once that has been answered.
+// newToken returns the token for a request that makes a hold. Under a grant, that is the grant's
+// token. Call done once the request has been answered.
 func (h *Host) newToken() (token string, done func(), err error) {
 	if h.grant == "" {
 		return ids.NewToken().String(), func() {}, nil
@@ -143,11 +146,11 @@ func (h *Host) newToken() (token string, done func(), err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	_, underWay := h.c.redeeming.LoadOrStore(g.Token, true)
+	_, underWay := h.c.grantsInUse.LoadOrStore(g.Token, true)
 	if underWay {
 		return "", nil, ErrGrantUsed
 	}
-	done = func() { h.c.redeeming.Delete(g.Token) }
+	done = func() { h.c.grantsInUse.Delete(g.Token) }
 	if h.journal != nil && h.journal.file.Has(g.Token) {
 		done()
 		return "", nil, ErrGrantUsed

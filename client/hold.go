@@ -24,12 +24,14 @@ type held struct {
 
 	signing sync.Mutex
 	urls    urls
-	asking  chan struct{} // not nil while a node is asked for URLs; closed after
+	// While a caller is asking a node for URLs, asking is a channel that is closed when it has
+	// finished. Otherwise it is nil.
+	asking chan struct{}
 
-	renewTimer *time.Timer
-	unattended bool // no more renewals are scheduled
+	renewTimer      *time.Timer
+	renewalsStopped bool // set once no more renewals should be scheduled
 
-	// These belong to the caller who set asking.
+	// Only the caller that set asking may use these two fields.
 	renewed    time.Time
 	renewPause backoff.Backoff
 }
@@ -40,8 +42,8 @@ func (h *held) ID() string { return h.hold.Id }
 // Head returns the ID of the last layer, which is the one that is held.
 func (h *held) Head() string { return h.hold.Layer }
 
-// EncryptionKey returns the key that opens the chain, or nil if the chain is in the
-// clear. The caller must not change it.
+// EncryptionKey returns the key that decrypts the chain, or nil if the chain is not encrypted. The
+// caller must not change it.
 func (h *held) EncryptionKey() []byte { return h.key }
 
 // Release ends the hold. If ctx ends first, it returns an error and the Client
@@ -72,7 +74,8 @@ type Hold struct {
 	req *api.PinRequest // nil after OpenHold
 }
 
-// newHold makes a Hold of a pin's reply, which has all that reading needs.
+// newHold builds a Hold from the reply to a pin, which has everything that is needed to read the
+// chain.
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
@@ -93,10 +96,10 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal, EncryptionKey: resp.EncryptionKey}), nil
 }
 
-// PinAgain is for a hold that a read has found gone. It repeats the pin under its
-// token, which tells a hold that was ended (ErrReleased) from one that the catalog
-// lost in a forced start or a restore. For the latter it returns a new hold on the
-// same chain. That takes h's place in the journal, and the caller must release it.
+// PinAgain repeats the pin under its original token. Call it when a read has found that the hold is
+// gone. If the hold was released, it returns ErrReleased. If the catalog lost the hold in a forced
+// start or a restore, it returns a new hold on the same chain. The new hold replaces h in the
+// journal, and the caller must release it.
 func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
 	if h.req == nil || h.note.foreign() || h.note.isEnded() {
 		return nil, ErrReleased

@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// A Host is one life of one machine that runs VMs. It owns holds.
+// A Host is a holder: one boot of one machine that runs VMs. It owns holds.
 type Host struct {
 	c  *Client
 	id string
@@ -49,8 +49,8 @@ func (h *Host) PinLayer(ctx context.Context, layer string) (*Hold, error) {
 	return h.PinLayerWithKey(ctx, layer, nil)
 }
 
-// PinLayerWithKey is PinLayer for a caller that has the layer's encryption key, and so
-// needs no other reference on it. The key is nil for a layer in the clear.
+// PinLayerWithKey is PinLayer for a caller that has the layer's encryption key, and so needs no
+// other reference on it. The key is nil for a layer that is not encrypted.
 func (h *Host) PinLayerWithKey(ctx context.Context, layer string, key []byte) (*Hold, error) {
 	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Layer{Layer: layer}, EncryptionKey: key})
 }
@@ -73,10 +73,13 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 		return nil, err
 	}
 	if req.GetLayer() != "" && len(req.EncryptionKey) < len(resp.EncryptionKey) {
-		// If the catalog loses the hold, the pin is repeated, and the reference that gave the key may be gone.
+		// Keep the key in the request. If the catalog loses the hold, we repeat the pin, and by
+		// then the snapshot or hold from which the node took the key may be gone.
 		req = proto.CloneOf(req)
 		req.EncryptionKey = resp.EncryptionKey
-		_ = n.sending(req) // the journal has the request without the key, which is enough to release the hold
+		// If this fails, the journal still has the request without the key, which is enough to
+		// release the hold.
+		_ = n.sending(req)
 	}
 	return h.c.newHold(n, req, resp), nil
 }
@@ -138,7 +141,8 @@ func (h *Host) KeepAlive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// The jitter spreads out a fleet that an outage has brought into step.
+		// The jitter spreads out the heartbeats of hosts that all reconnected at the end of an
+		// outage.
 		interval := max(time.Duration(resp.IntervalMs), 100) * time.Millisecond
 		if !clock.Sleep(ctx, interval-rand.N(interval/5)) {
 			return ctx.Err()

@@ -31,19 +31,19 @@ type Journal struct {
 	file       *kvfile.File
 
 	recovering sync.Mutex
-	inherited  map[string][]byte // by token: what Recover has yet to deal with
+	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
 	takenOver  bool
 }
 
-// An entry is the journal's note of one hold.
+// An entry is the journal's record of one hold.
 type entry struct {
 	Repository string `json:"repository"`
-	Journal    string `json:"journal"` // the ID of the ledger in which it was written
+	Journal    string `json:"journal"` // the ID of the journal file in which it was written
 	Owner      string `json:"owner,omitempty"`
-	Granted    bool   `json:"granted,omitempty"`  // the caller has been given it
-	Unwanted   bool   `json:"unwanted,omitempty"` // the caller has let go of it
+	Granted    bool   `json:"granted,omitempty"`  // the hold has been returned to the caller
+	Unwanted   bool   `json:"unwanted,omitempty"` // the caller released it, or gave up waiting for it
 
-	// The requests, in protobuf. There is a Pin or an AddLayers.
+	// These are the requests, encoded as protobuf. Either Pin or AddLayers is set.
 	Pin       []byte `json:"pin,omitempty"`
 	AddLayers []byte `json:"add_layers,omitempty"`
 	Publish   []byte `json:"publish,omitempty"`
@@ -62,8 +62,8 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 	return &Journal{c: c, repository: topology.Repository, file: l, inherited: l.Entries()}, nil
 }
 
-// JournalOwners returns the owners of the holds that a journal's writer had not
-// let go of. It takes no lock, so it disturbs nobody who is opening the journal.
+// JournalOwners returns the owners of the holds that the journal's writer still wanted. It takes no
+// lock, so it cannot make another process fail to open the journal.
 func JournalOwners(path string) ([]string, error) {
 	lines, err := kvfile.Read(path)
 	if err != nil {
@@ -84,12 +84,12 @@ func JournalOwners(path string) ([]string, error) {
 
 // JournalHasToken reports whether a journal has a request with this token. Like JournalOwners, it takes no lock.
 func JournalHasToken(path, token string) bool {
-	lines, _ := kvfile.Read(path) // what cannot be read has no token
+	lines, _ := kvfile.Read(path) // a journal that cannot be read counts as empty
 	return lines[token] != nil
 }
 
-// TakeOver attests that no other copy of the journal is in use, so that Recover
-// treats no hold as Foreign. Like a fence, it is taken at its word.
+// TakeOver attests that no other copy of the journal is in use, so that Recover treats no hold as
+// Foreign. As with a fence, nothing checks that this is true.
 func (j *Journal) TakeOver() {
 	j.recovering.Lock()
 	defer j.recovering.Unlock()
@@ -109,9 +109,9 @@ func (h *Host) Journalled(j *Journal, owner string) *Host {
 	return &journalled
 }
 
-// A Kept is a hold of a running owner. Unless it is Lost, it has a Hold or a
-// Draft. Such a Draft has no sources, so it can be published only if its
-// uploads had finished.
+// A Kept is a hold that Recover found for an owner that is still running. Unless Lost is set, it
+// has either a Hold or a Draft. Such a Draft no longer has its data, so it can be published only if
+// its uploads had finished.
 type Kept struct {
 	Owner string
 	Hold  *Hold
@@ -119,21 +119,20 @@ type Kept struct {
 	// Lost means that somebody else ended the hold, as a fence does. The owner
 	// must not go on using its layers.
 	Lost bool
-	// Foreign means that the journal is a copy, or was written before the last
-	// boot, which looks the same. The original's machine may still be using the
-	// hold, and may release it. It can be read from but not released, so an owner
-	// that needs the chain should pin its Head.
+	// Foreign means that the journal is a copy, or was written before the last boot, which cannot
+	// be told apart from a copy. The original's machine may still be using the hold, and may
+	// release it. It can be read from but not released, so an owner that needs the chain should pin
+	// its Head.
 	Foreign bool
 }
 
-// Recover deals with the holds that earlier processes left in the journal. It
-// returns those whose owner is still running, oldest first, and releases the
-// rest. A nil running means that all may be running. Each request is repeated
-// under its token until its answer is final, so a copy that arrives later grants
-// nothing.
+// Recover deals with the holds that earlier processes left in the journal. It returns those whose
+// owner is still running, oldest first, and releases the rest. A nil running means that all may be
+// running. Each request is repeated under its token until its answer is final, so a delayed
+// duplicate of it grants nothing.
 //
-// It never releases a Foreign hold, because running speaks only for this machine.
-// Such a hold stays in the journal until a fence or an operator has ended it.
+// It never releases a Foreign hold, because running knows only about this machine. Such a hold
+// stays in the journal until a fence or an operator has ended it.
 //
 // If some fail, it returns the others too, and may be called again for the rest.
 func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
@@ -174,8 +173,8 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 	return kept, nil
 }
 
-// A note is the way to one entry. That of a Host with no journal is nil, and
-// does nothing.
+// A note is a handle for updating one journal entry. A Host with no journal has nil notes, whose
+// methods do nothing.
 type note struct {
 	j     *Journal
 	token string
@@ -216,12 +215,13 @@ func (n *note) update(change func(*entry)) {
 	defer n.mu.Unlock()
 	if !n.ended {
 		change(&n.entry)
-		line, _ := json.Marshal(n.entry) // it has only strings and bytes
+		line, _ := json.Marshal(n.entry) // this cannot fail for these field types
 		n.j.file.Set(n.token, line)
 	}
 }
 
-// sending makes a request durable. It must not be sent if that fails.
+// sending writes a request to the journal and syncs it. If that fails, the request must not be
+// sent.
 func (n *note) sending(req any) error {
 	if n == nil {
 		return nil
@@ -246,13 +246,13 @@ func (n *note) sending(req any) error {
 	return nil
 }
 
-// granted, unwanted and end need no sync. Only a power cut loses one, and that
-// leaves no owner running.
+// granted records that the hold was returned to the caller. Like unwanted and end, it does not sync
+// the journal. Only a power cut can lose the update, and after one no owner is still running.
 func (n *note) granted() {
 	if n != nil {
 		n.update(func(e *entry) {
 			e.Granted = true
-			e.Unwanted = false // as an earlier try of PinAgain may have left it
+			e.Unwanted = false // an earlier try of PinAgain may have set it
 		})
 	}
 }
@@ -297,15 +297,16 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	return nil, h.Release(ctx)
 }
 
-// grantedNothing reports whether err is the final answer to a token. An error
-// of authentication, say, is not: the hold may be there all the same.
+// grantedNothing reports whether err is a final refusal, which proves that the token has no hold.
+// An authentication error, for example, proves nothing: an earlier try may have made a hold.
 func grantedNothing(err error) bool {
 	reason := api.ReasonOf(err)
 	return err != nil && !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
 }
 
 func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
-	c, kept := n.j.c, &Kept{Owner: n.entry.Owner, Foreign: n.foreign()}
+	c := n.j.c
+	kept := &Kept{Owner: n.entry.Owner, Foreign: n.foreign()}
 	if n.entry.Pin != nil {
 		req := &api.PinRequest{}
 		if err := proto.Unmarshal(n.entry.Pin, req); err != nil {

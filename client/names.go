@@ -9,12 +9,11 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// IsName tells a name, such as "python:latest", from an ID.
+// IsName reports whether s is a name, such as "python:latest", rather than an ID.
 func IsName(s string) bool { return ids.IsName(s) }
 
-// SetName points a name at a snapshot's ID, whatever it pointed to before,
-// which it returns. An empty snapshot removes the name. A snapshot cannot be
-// deleted while it has a name.
+// SetName points a name at the snapshot with the given ID, and returns the ID that it pointed to
+// before. An empty snapshot removes the name. A snapshot cannot be deleted while it has a name.
 func (c *Client) SetName(ctx context.Context, name, snapshot string) (previous string, err error) {
 	resp, err := c.rpc.SetName(ctx, &api.SetNameRequest{Token: ids.NewToken().String(), Name: name, Snapshot: snapshot})
 	return resp.GetPrevious(), err
@@ -27,8 +26,8 @@ func (c *Client) MoveName(ctx context.Context, name, from, to string) error {
 	return err
 }
 
-// Resolve returns the ID that a name points to, or an ID as it is. It protects
-// nothing; give the name itself to Host.Pin.
+// Resolve returns the ID that a name points to. Given an ID, it returns it unchanged. It takes no
+// hold, so to pin a named snapshot, pass the name itself to Host.Pin.
 func (c *Client) Resolve(ctx context.Context, snapshot string) (string, error) {
 	return c.resolve(ctx, snapshot, nil)
 }
@@ -50,8 +49,8 @@ func (c *Client) Names(ctx context.Context, prefix, snapshot string) iter.Seq2[*
 	})
 }
 
-// following makes a call on a snapshot that may be given by name. If that
-// snapshot is gone, the name has moved on, and so does the call.
+// following makes a call on a snapshot that is given by ID or by name. If a name's snapshot turns
+// out to be deleted, the name must have moved, so it resolves the name again and repeats the call.
 func following[T any](ctx context.Context, c *Client, snapshot string, cited []string, call func(id string) (T, error)) (result T, err error) {
 	if !IsName(snapshot) {
 		return call(snapshot)
@@ -61,7 +60,7 @@ func following[T any](ctx context.Context, c *Client, snapshot string, cited []s
 		if failure != nil {
 			return result, failure
 		} else if id == tried {
-			return result, err // what was not found is something else
+			return result, err // the name has not moved, so the error is real
 		}
 		result, err = call(id)
 		if !errors.Is(err, api.SnapshotDeleted) && !errors.Is(err, api.NotFound) {

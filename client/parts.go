@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// DefaultPartSize is the most that Split leaves in one piece, and the least
-	// that it puts in a part. One stream sends that in a third of a second.
+	// DefaultPartSize is the largest layer that Split leaves as one object, and the smallest part
+	// size that it uses. One connection uploads that much in about a third of a second.
 	DefaultPartSize = 32 << 20
 	// A layer has at most maxParts parts, unless they are of the largest size.
 	maxParts      = 32
@@ -28,13 +28,14 @@ const (
 	readSize = 1 << 20
 )
 
-// Split is Scan for data of any size up to 2 TiB. Above DefaultPartSize it is
-// hashed and uploaded in parts, side by side, and its checksum is one over those parts.
+// Split is Scan for data of any size up to 2 TiB. Above DefaultPartSize it is hashed and uploaded
+// in parts, in parallel, and its checksum is the hash of the parts' hashes.
 func Split(ctx context.Context, kind string, data io.ReaderAt, size int64) (Source, error) {
 	return SplitAbove(ctx, kind, data, size, DefaultPartSize)
 }
 
-// SplitAbove is Split with another least size for parts: a power of two from 64 KiB to 4 GiB.
+// SplitAbove is Split with a different minimum part size, which must be a power of two from 64 KiB
+// to 4 GiB.
 func SplitAbove(ctx context.Context, kind string, data io.ReaderAt, size, partSize int64) (Source, error) {
 	if partSize <= 0 {
 		return Source{}, fmt.Errorf("a part cannot have %d bytes", partSize)
@@ -64,7 +65,8 @@ func SplitAbove(ctx context.Context, kind string, data io.ReaderAt, size, partSi
 	spec := &api.LayerSpec{Kind: kind, Size: size}
 	whole := sums[0]
 	if len(sums) > 1 {
-		spec.PartSize, whole = partSize, parts.Join(sums)
+		spec.PartSize = partSize
+		whole = parts.Join(sums)
 		for _, sum := range sums {
 			spec.PartSha256 = append(spec.PartSha256, hex.EncodeToString(sum[:]))
 		}
@@ -79,7 +81,7 @@ type extent struct {
 	offset, size int64
 }
 
-// extents returns one for each of a layer's objects.
+// extents returns an extent for each of a layer's objects.
 func extents(spec *api.LayerSpec) []extent {
 	if spec.PartSize <= 0 {
 		return []extent{{size: spec.Size}}
@@ -92,7 +94,8 @@ func extents(spec *api.LayerSpec) []extent {
 	return all
 }
 
-// onObject gives a mover the request for one of a layer's objects.
+// onObject wraps a mover. It picks the presigned request for one object out of those for the whole
+// layer.
 type onObject struct {
 	index int
 	mover mover
@@ -108,7 +111,7 @@ func (o onObject) try(ctx context.Context, store *http.Client, t *api.Transfer) 
 	return o.mover.try(ctx, store, t)
 }
 
-// uploadObjects moves each of a layer's objects by itself, with its own retries.
+// uploadObjects uploads each of a layer's objects separately, with its own retries.
 func (d *Draft) uploadObjects(ctx context.Context, i int) error {
 	source := d.sources[i]
 	send := func(ctx context.Context, e extent) error {

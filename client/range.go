@@ -10,9 +10,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// ReadRange fills p from Chain()[i], starting at offset, and resumes where a
-// connection broke. The layer's checksum cannot vouch for a range, so the bytes
-// are not verified; package layer reads through this method and verifies them.
+// ReadRange fills p from Chain()[i], starting at offset, and resumes where a connection broke. The
+// layer's checksum covers only the whole layer, so the bytes are not verified; package layer reads
+// through this method and verifies them.
 func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	if i < 0 || i >= len(h.layers) || offset < 0 || offset > h.layers[i].Spec.Size-int64(len(p)) {
 		return fmt.Errorf("the chain has no %d bytes at offset %d of a layer with index %d", len(p), offset, i)
@@ -68,7 +68,8 @@ func (s *span) try(ctx context.Context, store *http.Client, t *api.Transfer) err
 	return nil
 }
 
-// get returns a reply with status 200 or 206, or a mover's error.
+// get sends a GET to the store. It returns a reply with status 200 or 206, or else an error that is
+// wrapped as mover describes.
 func get(ctx context.Context, store *http.Client, t *api.Transfer, byteRange string) (*http.Response, error) {
 	if t == nil {
 		return nil, errors.New("the node gave no URL for it")

@@ -8,12 +8,12 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Replace moves a snapshot's names to a copy of it, and then deletes it. Both
-// are given by ID. It leaves alone a name that someone else moves meanwhile.
+// Replace moves a snapshot's names to a copy of it, and then deletes it. Both are given by ID. It
+// leaves alone a name that someone else moves meanwhile.
 //
-// If someone else deletes the snapshot first, their wish covers the copy too:
-// Replace deletes it, unless it has a name by then, and fails with
-// api.SnapshotDeleted. After any other error, both snapshots may exist.
+// If someone else deletes the snapshot first, they presumably want the copy gone too: Replace
+// deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. After any other
+// error, both snapshots may exist.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	deleted, err := c.moveNamesAndDelete(ctx, old, replacement)
 	for errors.Is(err, api.SnapshotNamed) { // it has just been given another name
@@ -25,14 +25,15 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	case deleted.ReplacedBy == replacement:
 		return nil
 	case deleted.Unknown:
-		// This may be a late retry of our own deletion, so the copy has to stay.
+		// The catalog has forgotten the old snapshot. We may have deleted it ourselves in an
+		// earlier try, so the copy has to stay.
 		return nil
 	}
 	lost := fmt.Errorf("%w: %s was deleted meanwhile", api.SnapshotDeleted, old)
 	if deleted.ReplacedBy != "" {
 		lost = fmt.Errorf("%w: %s was replaced by %s meanwhile", api.SnapshotDeleted, old, deleted.ReplacedBy)
 	}
-	// If another copy has won, this one's tombstone points to it too.
+	// If somebody else's copy replaced the snapshot first, record that it replaces ours too.
 	_, err = c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: replacement, ReplacedBy: deleted.ReplacedBy})
 	if err != nil {
 		return fmt.Errorf("%w, but its copy %s is still there: %w", lost, replacement, err)
@@ -49,7 +50,8 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 			return nil, err
 		}
 	}
-	// Somebody may have seen two snapshots that look alike, and deleted the new one.
+	// Check that the replacement still exists. Somebody may have seen two snapshots that look
+	// alike, and deleted the new one.
 	if _, _, err := c.Snapshot(ctx, replacement); err != nil {
 		return nil, err
 	}

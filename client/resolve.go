@@ -9,35 +9,35 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Holds never expire, so one that nobody knows of keeps its chain until the
-// host is fenced. This file sees every grant and release through to the end,
-// whether or not the caller still waits.
+// Holds never expire, so a hold that nobody knows about keeps its chain until the host is fenced.
+// The code in this file therefore keeps retrying every request for a hold, and every release, until
+// it has a final answer, even if the caller has stopped waiting.
 
 // A granted is the reply to a call that grants a hold.
 type granted interface{ GetHold() *api.Hold }
 
-// grant sends a request for a hold. If the caller gives up first, the request
-// may have been granted, or may still be on its way. So it is repeated until
-// its answer is final, and the hold is released.
+// grant sends a request for a hold. If the caller gives up first, the request may have been
+// granted, or may still be on its way. So the request is repeated in the background until its
+// answer is final, and the hold is released.
 func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) (Resp, error) {
 	var none Resp
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
-	if !c.owe() {
+	if !c.startPending() {
 		return none, ErrClosed
 	}
 	if err := n.sending(req); err != nil {
 		n.end()
-		c.paid()
+		c.finishPending()
 		return none, err
 	}
 	resp, err := send(ctx, req)
 	if api.ReasonOf(err).Retryable() {
 		n.unwanted()
 		go func() {
-			defer c.paid()
-			ctx := context.WithoutCancel(ctx) // Close ends it
+			defer c.finishPending()
+			ctx := context.WithoutCancel(ctx) // closing the Client ends the retries
 			if resp, err := send(ctx, withoutUploadURLs(req)); err == nil && !resp.GetHold().GetReleased() {
 				_ = c.sendRelease(ctx, n, resp.GetHold().GetId())
 			} else if err == nil || grantedNothing(err) {
@@ -46,7 +46,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		}()
 		return none, err
 	}
-	defer c.paid()
+	defer c.finishPending()
 	switch {
 	case resp.GetHold().GetReleased():
 		n.end()
@@ -64,8 +64,9 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	return resp, err
 }
 
-// withoutUploadURLs is for a request that is repeated only to learn its hold. A
-// node that signs no uploads, as when the bucket is full, can still answer that.
+// withoutUploadURLs returns the request, changed so that it asks for no upload URLs. It is for a
+// request that is repeated only to learn its hold's ID. A node that refuses to sign uploads, as
+// when the bucket is full, can still answer that.
 func withoutUploadURLs[Req any](req *Req) *Req {
 	add, isAdd := any(req).(*api.AddLayersRequest)
 	if !isAdd {
@@ -82,18 +83,18 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 		return ErrForeignHold
 	}
 	n.unwanted()
-	if !c.owe() {
+	if !c.startPending() {
 		return ErrClosed
 	}
 	err := c.sendRelease(ctx, n, hold)
 	if api.ReasonOf(err).Retryable() {
 		go func() {
-			defer c.paid()
+			defer c.finishPending()
 			_ = c.sendRelease(context.WithoutCancel(ctx), n, hold)
 		}()
 		return err
 	}
-	c.paid()
+	c.finishPending()
 	return err
 }
 
@@ -105,21 +106,22 @@ func (c *Client) sendRelease(ctx context.Context, n *note, hold string) error {
 	return err
 }
 
-// owe makes Close wait for a request. It returns false once Close was called.
-func (c *Client) owe() bool {
+// startPending counts a request that Close must wait for, until finishPending is called. It returns
+// false if Close has already been called.
+func (c *Client) startPending() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closing {
-		c.owed++
+		c.pending++
 	}
 	return !c.closing
 }
 
-func (c *Client) paid() {
+func (c *Client) finishPending() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.owed--
-	if c.owed == 0 && c.closing {
+	c.pending--
+	if c.pending == 0 && c.closing {
 		close(c.resolved)
 	}
 }

@@ -33,8 +33,9 @@ func defaultStoreHTTP() *http.Client {
 	}}
 }
 
-// A mover makes one try at moving a layer's bytes. It wraps an error in again
-// if another try could succeed, or in resign if one with a fresh URL could.
+// A mover makes one try at uploading or downloading a layer's bytes. It wraps its error in the type
+// again if another try could succeed, or in the type resign if a try with a freshly signed URL
+// could.
 type mover interface {
 	try(context.Context, *http.Client, *api.Transfer) error
 }
@@ -58,13 +59,14 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 		}
 		switch err := m.try(ctx, h.c.store, t).(type) {
 		case resign:
-			// Bytes are not called missing until a node has said, after they
-			// were first missed, that the hold stands.
+			// A 404 may only mean that the hold has ended. So we report missing bytes only if a
+			// node confirms, after the first 404, that the hold is still in force.
 			firstMiss := err.error == ErrMissing && !missed
 			if err.error == ErrMissing && h.unconfirmed() {
-				firstMiss = true // the hold may have ended; renew paces the questions
+				firstMiss = true // the hold may have ended; renew limits how often we ask
 			}
-			// A node that cannot refresh its session signs dead URLs, until it can or another node leads.
+			// A node that cannot refresh its credentials for the store signs URLs that have already
+			// expired. Keep asking until it recovers or another node leads.
 			waiting := errors.Is(err.error, errSessionExpired)
 			if stale != nil && !firstMiss && !waiting {
 				return err.error
@@ -104,11 +106,12 @@ func withoutURL(err error) error {
 	return err
 }
 
-// storeError sorts a reply that is not a success.
+// storeError converts a failed reply from the store to an error, and wraps it as mover describes if
+// a retry could help.
 func storeError(resp *http.Response) error {
 	var body struct{ Code, Message string }
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 16<<10))
-	_ = xml.Unmarshal(text, &body) // the status is enough
+	_ = xml.Unmarshal(text, &body) // without a body, the status is enough
 	err := fmt.Errorf("the store said %s", strings.TrimSpace(resp.Status+" "+body.Code+" "+body.Message))
 	switch status := resp.StatusCode; {
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
@@ -119,7 +122,8 @@ func storeError(resp *http.Response) error {
 	case status == http.StatusForbidden:
 		return resign{err}
 	case status == http.StatusNotFound && resp.Request.Method == http.MethodGet:
-		// Signing again tells a hold that a fence ended from a real loss.
+		// Asking a node to sign again shows whether the hold has ended, as after a fence, or the
+		// object is really lost.
 		return resign{ErrMissing}
 	case status == http.StatusRequestedRangeNotSatisfiable, body.Code == "BadDigest", body.Code == "XAmzContentSHA256Mismatch":
 		return fmt.Errorf("%w: %v", ErrCorrupt, err)
@@ -140,11 +144,11 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 	return put(ctx, store, t, u.data, u.offset, u.size)
 }
 
-// stallTime is how long a transfer may stand still before it is tried again.
-// A dead peer is noticed sooner; this is for a proxy that keeps a connection open.
+// stallTime is how long a transfer may make no progress before it is tried again. A dead peer is
+// noticed sooner. This limit is for a proxy that keeps a dead connection open.
 const stallTime = 2 * time.Minute
 
-// put sends a range of data. It returns a mover's error.
+// put uploads a range of data. Its error is wrapped as mover describes.
 func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -157,7 +161,7 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 	source := &watchedSource{data: data}
 	req.ContentLength = length
 	if length > 0 {
-		req.Body = io.NopCloser(moving{source.section(offset, length), stalled})
+		req.Body = io.NopCloser(progressReader{source.section(offset, length), stalled})
 	}
 	resp, err := store.Do(req)
 	if err != nil {
@@ -173,18 +177,19 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 	return storeError(resp)
 }
 
-// moving puts off a timer for as long as it is read.
-type moving struct {
+// A progressReader resets the stall timer each time that it is read.
+type progressReader struct {
 	from    io.Reader
 	stalled *time.Timer
 }
 
-func (m moving) Read(p []byte) (int, error) {
+func (m progressReader) Read(p []byte) (int, error) {
 	m.stalled.Reset(stallTime)
 	return m.from.Read(p)
 }
 
-// A watchedSource tells a failing file, which no retry repairs, from a failing network.
+// A watchedSource remembers an error from reading the data. That lets us tell a failing file, which
+// no retry would repair, from a failing network.
 type watchedSource struct {
 	data    io.ReaderAt
 	failure atomic.Pointer[error]
@@ -197,7 +202,8 @@ func (s *watchedSource) failed() error {
 	return nil
 }
 
-// section reads a large range in large steps, because a Source may pay for each read.
+// section returns a reader of a range. It buffers a large range, because each read of a Source may
+// be expensive.
 func (s *watchedSource) section(offset, length int64) io.Reader {
 	section := io.NewSectionReader(s, offset, length)
 	if length <= 32<<10 {
@@ -210,8 +216,8 @@ func (s *watchedSource) section(offset, length int64) io.Reader {
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readSize) }}
 
-// A borrowed reader goes back to its pool at its end. Nobody else can tell when
-// that is safe, since a request's body may still be read after the reply.
+// A borrowed reader returns its buffer to the pool when it reaches EOF. No other moment is known to
+// be safe, because the HTTP client may still read a request's body after the reply has arrived.
 type borrowed struct{ from *bufio.Reader }
 
 func (b *borrowed) Read(p []byte) (int, error) {
@@ -242,12 +248,12 @@ func (s *watchedSource) ReadAt(p []byte, offset int64) (int, error) {
 // A download gets a layer's objects one after another, resumes a GET that
 // broke, and checks what it passes on.
 type download struct {
-	object  extent // the one whose turn it is
+	object  extent // the object that is being downloaded
 	spec    *api.LayerSpec
 	to      io.Writer
 	sum     *parts.Hash
 	done    int64
-	failure error // of Write, which no retry repairs
+	failure error // an error from Write, which no retry would repair
 }
 
 func newDownload(spec *api.LayerSpec, to io.Writer) *download {
@@ -276,11 +282,12 @@ func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer)
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusOK { // from the start, even if a range was asked for
+	if resp.StatusCode == http.StatusOK { // the store ignored any range, so skip what we have
 		_, err = io.CopyN(io.Discard, resp.Body, got)
 	}
 	if err == nil {
-		// The limit lets one byte too many through, and keeps the buffer small.
+		// The limit is one byte more than we expect, so that an object that is too long is
+		// detected. It also keeps io.Copy's buffer small.
 		_, err = io.Copy(d, io.LimitReader(resp.Body, d.object.size-got+1))
 	}
 	got = d.done - d.object.offset
@@ -292,7 +299,7 @@ func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer)
 	case got != d.object.size:
 		return fmt.Errorf("%w: the object has %d bytes, not %d", ErrCorrupt, got, d.object.size)
 	case d.done < d.spec.Size:
-		return nil // the checksum waits for the last object
+		return nil // the checksum is verified after the last object
 	}
 	sum := d.sum.Sum()
 	if text := hex.EncodeToString(sum[:]); !strings.EqualFold(text, d.spec.Sha256) {

@@ -16,12 +16,14 @@ import (
 
 // This file keeps a hold's URLs fresh. Renewing them never makes a hold.
 
-// urls are what one reply said about the way to a hold's layers.
+// urls are the presigned URLs of a hold's layers, from one reply.
 type urls struct {
-	layers      []*api.Layer    // with their transfers, unless packed is set
-	packed      *api.PackedURLs // spelt out at the first read, which many holds never make
-	renewal     *api.Renewal
-	unconfirmed bool // the hold's shard was down, and a node signed them on proof
+	layers  []*api.Layer    // with their transfers, unless packed is set
+	packed  *api.PackedURLs // unpacked at the first read, since many holds are never read
+	renewal *api.Renewal
+	// unconfirmed is set if the hold's shard was down, so that another node signed the URLs on the
+	// strength of the proof.
+	unconfirmed bool
 }
 
 // A signer asks a node for fresh URLs.
@@ -52,7 +54,8 @@ func (h *held) transfer(ctx context.Context, i int, stale *api.Transfer, sign si
 			}
 			return signed[i].Transfer, nil
 		}
-		// If the caller who asks gives up, the next one asks under its own context.
+		// Another caller is already asking for URLs, so wait for it. If it gives up, the next
+		// waiter asks under its own context.
 		select {
 		case <-asking:
 		case <-ctx.Done():
@@ -70,7 +73,8 @@ func (u *urls) unpacked() []*api.Layer {
 	return u.layers
 }
 
-// unpackURLs returns nil if the URLs do not fit the chain.
+// unpackURLs expands packed URLs into a transfer for each layer. It returns nil if the URLs do not
+// fit the chain.
 func unpackURLs(chain []*api.Layer, p *api.PackedURLs) []*api.Layer {
 	if len(p.Signatures) != len(p.Places)*sha256.Size || len(p.Queries) != len(p.Prefixes) {
 		return nil
@@ -97,15 +101,17 @@ func unpackURLs(chain []*api.Layer, p *api.PackedURLs) []*api.Layer {
 	return signed
 }
 
-// calmAfter is how long a hold must go without a renewal for the next to be made at once.
-const calmAfter = 5 * time.Second
+// renewalBackoffWindow is the time after a renewal during which further renewals are delayed by a growing
+// pause.
+const renewalBackoffWindow = 5 * time.Second
 
 // renew asks a node for URLs, and then wakes the callers who wait for them. Its
 // caller has set h.asking.
 func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
-	// A store that refuses every read must not turn them all into calls on the catalog.
-	if time.Since(h.renewed) < calmAfter {
-		_ = h.renewPause.Wait(ctx) // sign reports a context that has ended
+	// If the store refuses every read, each read asks for new URLs. Back off, so that this does not
+	// flood the catalog.
+	if time.Since(h.renewed) < renewalBackoffWindow {
+		_ = h.renewPause.Wait(ctx) // if ctx has ended, sign reports it
 	} else {
 		h.renewPause = backoff.Backoff{}
 	}
@@ -128,7 +134,8 @@ func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
 	return fresh.layers, nil
 }
 
-// unconfirmed reports whether the latest URLs came without the word of the hold's shard.
+// unconfirmed reports whether the latest URLs were signed without confirmation from the hold's
+// shard.
 func (h *held) unconfirmed() bool {
 	h.signing.Lock()
 	defer h.signing.Unlock()
@@ -143,21 +150,22 @@ func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
 	return resp.GetHold(), &urls{layers: resp.GetChain(), renewal: resp.GetRenewal(), unconfirmed: resp.GetUnconfirmed()}, err
 }
 
-// scheduleRenewal has the URLs renewed long before they expire, whether or not
-// anybody reads. Then no read waits for a node, and an outage begins with URLs
-// and a proof that have most of their life ahead.
+// scheduleRenewal arranges for the URLs to be renewed long before they expire, whether or not
+// anybody reads. That way no read waits for a node, and when an outage begins, the URLs and the
+// proof have most of their lifetime left.
 func (h *Hold) scheduleRenewal() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
 	after := time.Duration(h.urls.renewal.GetAfterMs()) * time.Millisecond
-	if after <= 0 || h.released.Load() || h.unattended {
+	if after <= 0 || h.released.Load() || h.renewalsStopped {
 		return
 	}
 	// The jitter spreads out VMs that were started together.
 	h.renewTimer = time.AfterFunc(after-rand.N(after/5), h.renewAhead)
 }
 
-// renewAhead waits through any outage, since reads go on with the URLs that they have.
+// renewAhead renews the URLs in the background, and schedules the next renewal. It can wait out any
+// outage, because meanwhile reads use the URLs that they have.
 func (h *Hold) renewAhead() {
 	h.signing.Lock()
 	idle := h.asking == nil
@@ -174,11 +182,11 @@ func (h *Hold) renewAhead() {
 	h.scheduleRenewal()
 }
 
-// stopRenewing is for a hold that this process is done with.
+// stopRenewing ends the background renewals, once this process has finished with the hold.
 func (h *held) stopRenewing() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
-	h.unattended = true
+	h.renewalsStopped = true
 	if h.renewTimer != nil {
 		h.renewTimer.Stop()
 	}

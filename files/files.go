@@ -21,8 +21,9 @@ import (
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
-// Progress is told when a step of total bytes begins. It returns a function
-// that many goroutines then tell of the bytes that they have done. It may be nil.
+// Progress is called when a step begins, with the step's total bytes. It returns a function that is
+// called, by many goroutines at once, with the bytes that each has just finished. A Progress may be
+// nil.
 type Progress func(step string, total int64) (advance func(n int64))
 
 func (p Progress) begin(step string, total int64) func(int64) {
@@ -32,7 +33,7 @@ func (p Progress) begin(step string, total int64) func(int64) {
 	return p(step, total)
 }
 
-// counted reports what is read through it.
+// counted is an io.ReaderAt that reports how many bytes are read through it.
 type counted struct {
 	data    io.ReaderAt
 	advance func(int64)
@@ -57,7 +58,7 @@ type job struct {
 	open []*os.File
 }
 
-// close closes the files side by side, because freeing a scratch file's pages takes a while.
+// close closes the files in parallel, because freeing a scratch file's pages takes a while.
 func (j *job) close() {
 	var closing sync.WaitGroup
 	for _, f := range j.open {
@@ -89,7 +90,7 @@ func (j *job) build(ctx context.Context, parent *layer.Chain, inputs []layer.Inp
 	return b.Build(ctx, inputs...)
 }
 
-// merge builds one layer that does what all but the first few of a chain do.
+// merge builds one layer that replaces all but the first kept layers of a chain.
 func (j *job) merge(ctx context.Context, chain *layer.Chain, kept int) (*layer.Object, error) {
 	return j.builder("merge", layer.MergeSize(chain, kept)).Merge(ctx, chain, kept)
 }
@@ -115,7 +116,8 @@ func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.So
 	return sources, nil
 }
 
-// checkKeys fails unless the last object's key opens the others, and the layers below them.
+// checkKeys returns an error unless the last object's key can decrypt the other objects and the
+// layers below them.
 func checkKeys(below []*api.Layer, objects []*layer.Object) error {
 	kinds := layer.Kinds(below)
 	for _, object := range objects {
@@ -127,7 +129,8 @@ func checkKeys(below []*api.Layer, objects []*layer.Object) error {
 	return nil
 }
 
-// publish uploads objects on top of some layers, and makes a snapshot of them if ready agrees.
+// publish uploads objects on top of some layers, and makes a snapshot of them. It calls ready
+// before and after the upload, and stops if that returns an error.
 func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.Object, o client.PublishOptions, ready func() error) (_ *api.Snapshot, err error) {
 	if err := checkKeys(below, objects); err != nil {
 		return nil, err

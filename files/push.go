@@ -42,12 +42,12 @@ type PushOptions struct {
 	Labels    map[string]string
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
-	// NoEncryption stores the new layer in the clear, unless the parent is encrypted.
+	// NoEncryption stores the new layer unencrypted, unless the parent is encrypted.
 	NoEncryption bool
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
-	// PartSize is the most that a layer in one object has, and the least that
-	// a part has; see client.SplitAbove. The default is client.DefaultPartSize.
+	// PartSize is the largest layer that is stored as one object, and the smallest size of a part;
+	// see client.SplitAbove. The default is client.DefaultPartSize.
 	PartSize int64
 	Progress Progress
 	// IndexBudget is the memory that readers have for the indexes of the new
@@ -56,17 +56,17 @@ type PushOptions struct {
 	// Cache, if set, keeps the indexes and sums of the chain, so that the next push
 	// fetches none of them again. Its GiveUpAfter says how long Push waits for a damaged parent.
 	Cache *cache.Cache
-	// OnHold, if set, is given a hold on the new chain, which it must see released.
-	// A VM needs one for its next diff, and pinning after Push could come too late.
+	// OnHold, if set, is given a hold on the new chain, and is responsible for releasing it. A VM
+	// needs one for its next diff, and pinning after Push could come too late.
 	OnHold func(*client.Hold)
 }
 
-// Push publishes files as a snapshot, and stores only the blocks that differ
-// from the parent's. If the parent's chain is full, the new snapshot gets a
-// squashed copy of its upper half; the parent stays as it is.
+// Push publishes files as a snapshot, and stores only the blocks that differ from the parent's. If
+// the parent's chain is full, the new snapshot gets a squashed copy of its upper half; the parent
+// stays as it is.
 //
-// A snapshot comes with an error only if a hold could not be taken for OnHold,
-// or not be released yet.
+// Push returns both a snapshot and an error only if it could not take the hold for OnHold, or could
+// not yet release a hold of its own.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
@@ -174,7 +174,8 @@ func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOpti
 	return chain.Layers(), nil
 }
 
-// openAll also returns a check that no file has been written to since.
+// openAll opens the files as inputs for a layer. It also returns a function that checks that none
+// of them has been written to since.
 func (j *job) openAll(files []File) (inputs []layer.Input, unchanged func() error, err error) {
 	var opened []*os.File
 	var before []fs.FileInfo

@@ -114,12 +114,12 @@ func noSuchFile(chain *layer.Chain, name string) error {
 	return fmt.Errorf("%s: %w in the snapshot, which has: %s", name, fs.ErrNotExist, strings.Join(names, ", "))
 }
 
-// synced makes what write does durable. It also syncs meanwhile, so that the
-// disk works while the network does.
+// synced calls write, and then syncs the file. It also syncs periodically while write runs, so that
+// writing to disk overlaps with the download.
 func synced(file *os.File, write func() error) error {
 	written := make(chan error)
 	go func() { written <- write() }()
-	var failed error // a sync reports a failure only once
+	var failed error // the kernel reports a failed sync only once, so remember it
 	for {
 		select {
 		case err := <-written:
@@ -145,9 +145,11 @@ func dataIn(pieces iter.Seq[layer.Piece]) (n int64) {
 }
 
 const (
-	// parallelFiles are restored at once, because each takes only one write at a time.
+	// parallelFiles is how many files are restored at once. It is more than one because each file
+	// takes only one write at a time.
 	parallelFiles = 2
-	// parallelReads times layer.MaxRead is the memory that each of them needs for data.
+	// parallelReads is how many reads each file has in flight. Each read needs up to layer.MaxRead
+	// bytes of memory.
 	parallelReads = 16
 	// chunksPerRead keeps all cores busy when chunks are small but decode to much.
 	chunksPerRead = 256
@@ -183,7 +185,7 @@ func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file *os.
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return ctx.Err() // if it has ended, reads may have been left out
+	return ctx.Err() // if ctx has ended, some reads may have been skipped
 }
 
 // writeSize is the most that one write to a file has. The kernel takes large writes faster.
@@ -194,13 +196,13 @@ var writeBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 // A joiningWriter makes one write of pieces that follow each other in the file.
 type joiningWriter struct {
 	file    *os.File
-	turn    *sync.Mutex // the kernel would take writes in turn too, but spin while it waits
+	turn    *sync.Mutex // the kernel would serialise the writes too, but it spins while it waits
 	advance func(int64)
 	pending []byte
-	offset  int64 // of pending
+	offset  int64 // the file offset of pending
 }
 
-// add takes the pieces of a chunk that has this data.
+// add writes the pieces that come from one chunk, whose decoded bytes are data.
 func (w *joiningWriter) add(pieces []layer.Piece, data []byte) error {
 	for _, p := range pieces {
 		size := int64(len(w.pending))

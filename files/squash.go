@@ -15,19 +15,19 @@ type SquashOptions struct {
 	// Onto is a layer of the chain. It and those below it stay shared, and
 	// only the rest are merged. The default is to merge all.
 	Onto string
-	// NoEncryption stores the merged layer in the clear, unless the snapshot is encrypted.
+	// NoEncryption stores the merged layer unencrypted, unless the snapshot is encrypted.
 	NoEncryption bool
 	// TempDir gets the merged layer until it is uploaded. The default is os.TempDir.
 	TempDir  string
 	Progress Progress
 }
 
-// Squash publishes a copy of a snapshot in fewer layers, with the same files,
-// namespace, labels and age. The hold must be on that snapshot. It fails with
-// api.SnapshotDeleted if the snapshot is deleted meanwhile.
+// Squash publishes a copy of a snapshot in fewer layers, with the same files, namespace, labels and
+// age. The hold must be on that snapshot. It fails with api.SnapshotDeleted if the snapshot is
+// deleted meanwhile.
 //
-// It drops nothing: the caller passes the copy to Client.Replace. A copy comes
-// with an error only as in Push.
+// It deletes nothing: the caller passes the copy to Client.Replace. Like Push, it can return both a
+// snapshot and an error if a hold could not be released yet.
 func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.Snapshot, o SquashOptions) (*api.Snapshot, error) {
 	if old.Head != hold.Head() {
 		return nil, fmt.Errorf("%w: hold %s is not on snapshot %s", api.InvalidArgument, hold.ID(), old.Id)

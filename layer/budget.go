@@ -7,16 +7,17 @@ import (
 	"unsafe"
 )
 
-// DefaultIndexBudget is the most memory that Open spends on the indexes of one
-// chain. Whoever made the layers may be hostile, and two bytes of an index can
-// decode to 24. docs/reference/layer-format.md says which chains fit.
+// DefaultIndexBudget is the most memory that Open spends on the indexes of one chain. Whoever made
+// the layers may be hostile, and two stored bytes of an index can take 24 bytes of memory once
+// decoded. docs/reference/layer-format.md says which chains fit.
 const DefaultIndexBudget = 768 << 20
 
 // ErrIndexTooLarge means that the indexes of a chain do not fit in their budget.
 var ErrIndexTooLarge = errors.New("the indexes of the chain need too much memory")
 
-// What each part of a decoded index is charged, in bytes. A file is charged for
-// more than it takes, which also bounds how many files a restore can create.
+// These are the costs, in bytes, that the parts of a decoded index count against the budget. A file
+// costs more than the memory that it uses, so that the budget also limits how many files a restore
+// can create.
 const (
 	extentCost = int64(unsafe.Sizeof(extent{}))
 	chunkCost  = int64(unsafe.Sizeof(Chunk{}))

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// An Extent is a range of a file that a new layer decides. It starts at a
-// multiple of BlockSize, and ends at one or at the file's end.
+// An Extent is a range of a file whose content a new layer sets. It starts at a multiple of
+// BlockSize, and ends at such a multiple or at the end of the file.
 type Extent struct {
 	Offset, Length int64
 	// Zero says that the range is zeros, so that it need not be read.
@@ -36,7 +36,8 @@ type Input struct {
 	// Removed says that the file no longer exists. Only Name may be set with it.
 	Removed bool
 
-	// from, if set, takes the place of Data in a merge.
+	// from is set in a merge, where the content comes from this file of an existing chain instead
+	// of from Data.
 	from *Image
 }
 
@@ -87,9 +88,11 @@ type Builder struct {
 	// NewScratch is called up to once for each worker, one call at a time. The
 	// caller closes those files when it has finished with the Object.
 	NewScratch func() (Scratch, error)
-	// Progress, if set, is told of the bytes read, by many goroutines.
+	// Progress, if set, is called with the number of bytes just read. Many goroutines call it at
+	// once.
 	Progress func(n int64)
-	// Workers bounds the cores that are used, at about 4 MiB each. The default is all.
+	// Workers limits how many cores are used. Each worker needs about 4 MiB of memory. The default
+	// is all cores.
 	Workers int
 	// Parent is the chain on which Build's layer will lie, or nil for a root.
 	Parent *Chain
@@ -147,7 +150,7 @@ func chunkSizeFor(dataSize int64) int {
 	return size
 }
 
-// A buildJob is one layer in the making.
+// A buildJob is the state of one call of Build.
 type buildJob struct {
 	Builder
 	object  *Object
@@ -155,7 +158,7 @@ type buildJob struct {
 	workers []*worker
 
 	numbering  sync.Mutex
-	unnumbered []*share
+	unnumbered []*batch
 	blocks     blockTable
 }
 
@@ -172,10 +175,10 @@ func (b Builder) begin(dataSize int64) *buildJob {
 	if job.Encrypt {
 		job.object.Key = newKey()
 		job.index.encrypted = true
-		job.index.sealer = newSealer(job.object.Key)
+		job.index.crypter = newCrypter(job.object.Key)
 		job.index.ancestors = ancestors
 	}
-	// The workers wait for each other while the table grows, so it starts with room for all blocks.
+	// Growing the table would block all workers, so it starts with room for all blocks.
 	job.blocks = blockTable{index: job.index, numbers: newSumTable(int(min(dataSize/BlockSize, maxRemembered)))}
 	return job
 }
@@ -198,47 +201,48 @@ func (job *buildJob) addWorkers(n int) error {
 	return nil
 }
 
-// sharesAtOnce bounds the memory for the sums that shares are compared with, to 8 MiB.
-const sharesAtOnce = 1024
+// batchesAtOnce is how many batches have their blocks' sums loaded at a time. It limits the memory
+// for those sums to 8 MiB.
+const batchesAtOnce = 1024
 
 func (job *buildJob) addFile(ctx context.Context, in *Input) error {
 	v := &version{name: in.Name, size: in.Size, mode: in.mode()}
 	job.index.versions = append(job.index.versions, v)
-	for batch := range slices.Chunk(split(in, v), sharesAtOnce) {
-		err := loadSums(ctx, in, batch)
+	for group := range slices.Chunk(split(in, v), batchesAtOnce) {
+		err := loadSums(ctx, in, group)
 		if err == nil {
-			err = job.pack(ctx, batch)
+			err = job.pack(ctx, group)
 		}
 		if err != nil {
 			return err
 		}
-		for i, s := range batch {
+		for i, s := range group {
 			job.index.chunks = append(job.index.chunks, s.chunks...)
 			job.object.add(s.segments...)
-			batch[i] = nil
+			group[i] = nil
 		}
 	}
 	return nil
 }
 
-// pack has the workers take the shares in order.
-func (job *buildJob) pack(ctx context.Context, shares []*share) error {
-	busy := min(cmp.Or(job.Workers, cores()), len(shares))
+// pack runs the workers until they have packed all the batches. They take the batches in order.
+func (job *buildJob) pack(ctx context.Context, batches []*batch) error {
+	busy := min(cmp.Or(job.Workers, cores()), len(batches))
 	err := job.addWorkers(busy)
 	if err != nil {
 		return err
 	}
-	job.unnumbered = shares
+	job.unnumbered = batches
 	var taken atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range job.workers[:busy] {
 		group.Go(func() error {
 			for ctx.Err() == nil {
 				i := int(taken.Add(1)) - 1
-				if i >= len(shares) {
+				if i >= len(batches) {
 					return nil
 				}
-				err := w.pack(ctx, shares[i])
+				err := w.pack(ctx, batches[i])
 				if err != nil {
 					return err
 				}
@@ -249,7 +253,7 @@ func (job *buildJob) pack(ctx context.Context, shares []*share) error {
 	return group.Wait()
 }
 
-// finish puts the sums and the tail behind the chunks.
+// finish appends the pages of sums and the tail after the chunks, and returns the object.
 func (job *buildJob) finish() (*Object, error) {
 	if len(job.blocks.page) > 0 {
 		err := job.blocks.endPage(&job.workers[0].spool)

@@ -37,7 +37,7 @@ type Chain struct {
 	usage    []Usage
 }
 
-// assemble makes the images of the indexes.
+// assemble builds the chain's images from its indexes.
 func (c *Chain) assemble() {
 	c.images = map[string]*Image{}
 	for _, x := range c.indexes {
@@ -65,7 +65,7 @@ func (c *Chain) prefix(layers int) *Chain {
 	return below
 }
 
-// blame names layer i in an error, unless that is nil.
+// blame adds the ID of layer i to an error. It returns nil for nil.
 func (c *Chain) blame(i int, err error) error {
 	if err == nil {
 		return nil

@@ -3,8 +3,9 @@ package layer
 import "errors"
 
 const (
-	// maxRemembered bounds the table of a build to about 64 MiB. Blocks after
-	// the first 8 GiB are still compared with those, but not with each other.
+	// maxRemembered is how many blocks a build remembers for finding duplicates. It limits the
+	// table to about 64 MiB. Blocks after the first 8 GiB are still compared with the remembered
+	// ones, but not with each other.
 	maxRemembered = 2 << 20
 	// maxJumps bounds the extents that duplicates add to an index. A file that
 	// repeats one block would otherwise need an extent for each copy.
@@ -52,7 +53,7 @@ func (t *blockTable) number(sum Sum, scratch *spool) (n int64, isNew bool, err e
 
 func (t *blockTable) endPage(scratch *spool) error {
 	t.index.pageSums = append(t.index.pageSums, SumOf(t.page))
-	stored, err := scratch.add(t.index.seal(nil, t.page))
+	stored, err := scratch.add(t.index.encrypt(nil, t.page))
 	t.pages = append(t.pages, stored)
 	t.page = t.page[:0]
 	return err

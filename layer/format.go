@@ -48,9 +48,10 @@ const (
 )
 
 var (
-	// ErrCorrupt means that stored bytes are not what the catalog vouches for.
+	// ErrCorrupt means that stored bytes do not match the checksums that the catalog has for them.
 	ErrCorrupt = errors.New("the layer is corrupt")
-	// ErrForeign means that a layer was not made by this package, or by a later version of it.
+	// ErrForeign means that a layer was not made by this package, or that a later version of the
+	// package made it.
 	ErrForeign = errors.New("the layer is not in a known file format")
 	// ErrChanged means that a file was written to while a layer was made of it.
 	ErrChanged = errors.New("the file changed while it was being read")
@@ -71,8 +72,9 @@ func SumOf(data []byte) Sum {
 	return Sum(whole[:sumSize])
 }
 
-// A descriptor is what a layer's kind says. The catalog keeps the kind, so it
-// vouches for the tail, which vouches for everything else.
+// A descriptor is the information that is encoded in a layer's kind. It starts a chain of
+// checksums: the catalog stores the kind, the kind has the sum of the object's tail, and the tail
+// has the sums of everything else.
 type descriptor struct {
 	encrypted bool
 	keyCheck  ids.KeyCheck // if it is encrypted
@@ -113,14 +115,15 @@ func parseKind(kind string) (descriptor, error) {
 // overhead is what encryption adds to each chunk, to each page of sums and to the index.
 func (d *descriptor) overhead() int64 {
 	if d.encrypted {
-		return sealOverhead
+		return encryptionOverhead
 	}
 	return 0
 }
 
 func (d *descriptor) pages() int64 { return (d.blocks + sumsPerPage - 1) / sumsPerPage }
 
-// pageOffset returns the place of a page among the stored sums, or their end for the page after the last.
+// pageOffset returns the offset of a page within the stored sums. For the page after the last, it
+// returns their total size.
 func (d *descriptor) pageOffset(page int64) int64 {
 	return min(page*sumsPerPage, d.blocks)*sumSize + page*d.overhead()
 }
@@ -151,11 +154,11 @@ func RoundDown(offset int64) int64 { return offset &^ (BlockSize - 1) }
 // RoundUp returns the first block boundary at or after offset.
 func RoundUp(offset int64) int64 { return RoundDown(offset + BlockSize - 1) }
 
-// cores bounds the memory that goes with each busy core.
+// cores returns how many cores to use. It is capped because each busy core needs memory.
 func cores() int { return min(runtime.GOMAXPROCS(0), 32) }
 
-// The options are constant and valid, so neither constructor can fail. A frame's
-// own checksum is of the decoded bytes, so it checks the compressor.
+// The options are constant and valid, so neither constructor can fail. A zstd frame has a checksum
+// of the decoded bytes, which would reveal a bug in the compressor.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true),
@@ -168,7 +171,7 @@ var (
 	})
 )
 
-// A chunkBuffer has room to spare, which lets the decoder copy in larger steps.
+// A chunkBuffer is a little larger than any chunk, which lets the decoder copy in larger steps.
 type chunkBuffer [MaxChunkSize + 64]byte
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}

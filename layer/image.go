@@ -21,9 +21,9 @@ func (m *Image) Hidden() bool { return strings.HasPrefix(m.Name, HiddenPrefix) }
 // A Piece is a range of an Image that comes from one place.
 type Piece struct {
 	Offset, Length int64
-	// Layer is the place in the chain of the layer that decides the range.
+	// Layer is the position in the chain of the layer that sets the content of the range.
 	Layer int
-	// Chunk has the bytes, after its first Skip. It is nil if they are zeros.
+	// Chunk has the bytes, starting at the offset Skip. It is nil if they are zeros.
 	Chunk *Chunk
 	Skip  int64
 
@@ -41,8 +41,8 @@ func (m *Image) Pieces(offset, length int64) iter.Seq[Piece] {
 	}
 }
 
-// resolve yields a range that lies within version i, and asks the older
-// versions for its holes. It returns false once yield has.
+// resolve yields the pieces of a range that lies within version i, and takes its holes from the
+// older versions. It returns false as soon as yield returns false.
 func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 	v := m.versions[i]
 	first := sort.Search(len(v.extents), func(n int) bool { return v.extents[n].end > from })
@@ -61,7 +61,8 @@ func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 	return from >= to || m.inherit(i, from, to, yield)
 }
 
-// inherit yields a hole of version i. Past the end of the version before, it is zeros.
+// inherit yields the pieces for a hole of version i, from the previous version. Any part beyond the
+// end of that version is zeros.
 func (m *Image) inherit(i int, from, to int64, yield func(Piece) bool) bool {
 	if i > 0 {
 		i--

@@ -5,14 +5,15 @@ import "encoding/binary"
 // An index is the decoded tail of one layer. It never changes, so chains share it.
 type index struct {
 	descriptor
-	sealer
+	crypter
 	depth int // the layer's place in its chain
-	// ancestors has a key for each layer below an encrypted one. The zero Key stands for a layer in the clear.
+	// ancestors has a key for each layer below an encrypted one. The zero Key stands for a layer
+	// that is not encrypted.
 	ancestors []Key
 
 	chunks   []Chunk // the layer's distinct blocks, in their order
-	pageSums []Sum   // of each page of the blocks' sums
-	sumsAt   int64   // where the object has those pages
+	pageSums []Sum   // the checksum of each page of the blocks' sums
+	sumsAt   int64   // the offset of those pages in the object
 	versions []*version
 }
 
@@ -37,7 +38,8 @@ type version struct {
 // An extent is a range of whole blocks of a file.
 type extent struct {
 	start, end int64
-	// at is where its bytes start in the layer's blocks, laid end to end, or zeros.
+	// at is the offset of the extent's bytes within the concatenation of the layer's blocks. It is
+	// the constant zeros if the extent has only zeros.
 	at int64
 }
 
@@ -68,7 +70,7 @@ func (c *Chunk) Layer() int { return int(c.layer) }
 // End returns the offset in the layer's object at which the chunk ends.
 func (c *Chunk) End() int64 { return c.Offset + int64(c.Stored) }
 
-// start returns where the chunk starts in the layer's blocks, laid end to end.
+// start returns the offset of the chunk within the concatenation of the layer's blocks.
 func (c *Chunk) start() int64 { return int64(c.first) * BlockSize }
 
 func appendNumber(b []byte, n int64) []byte { return binary.AppendUvarint(b, uint64(n)) }
@@ -97,7 +99,7 @@ func (x *index) encodeTail() []byte {
 }
 
 func (x *index) finishTail(plain []byte) []byte {
-	tail := x.seal(nil, plain)
+	tail := x.encrypt(nil, plain)
 	tail = binary.BigEndian.AppendUint32(tail, uint32(len(tail)))
 	tail = append(tail, magic...)
 	x.tailSum = SumOf(tail)

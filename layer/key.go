@@ -31,7 +31,7 @@ func (k *Key) check() ids.KeyCheck { return ids.CheckOfKey(k[:]) }
 // A KeyedSource knows the key of its chain. A *client.Hold is one.
 type KeyedSource interface {
 	Source
-	// EncryptionKey returns the key of the last layer, or nil if that is in the clear.
+	// EncryptionKey returns the key of the last layer, or nil if that is not encrypted.
 	EncryptionKey() []byte
 }
 
@@ -45,7 +45,8 @@ func KeyOf(source Source) *Key {
 	return &key
 }
 
-// Key returns the key of layer i, which a pin of that layer may need, or nil if it is in the clear.
+// Key returns the key of layer i, which a pin of that layer may need, or nil if it is not
+// encrypted.
 func (c *Chain) Key(i int) *Key {
 	if !c.indexes[i].encrypted {
 		return nil
@@ -71,9 +72,9 @@ func (o *Object) MoveOnto(merged *Object) error {
 	return o.addTail()
 }
 
-// CheckAncestors fails unless the object's key opens it together with layers of
-// these kinds, root first. The catalog can check only the key of a chain's last
-// layer, so call this before storing an object.
+// CheckAncestors returns an error unless the object's key can decrypt all its ancestors, whose
+// kinds are given root first. The catalog can check only the key of a chain's last layer, so call
+// this before storing an object.
 func (o *Object) CheckAncestors(kinds []string) error {
 	ancestors := o.index.ancestors
 	if o.Key != nil && len(ancestors) != len(kinds) {
@@ -97,8 +98,8 @@ func Kinds(layers []*api.Layer) []string {
 	return kinds
 }
 
-// sealOverhead is a nonce and a tag.
-const sealOverhead = 12 + 16
+// encryptionOverhead is the size of an AES-GCM nonce and tag.
+const encryptionOverhead = 12 + 16
 
 func newKey() *Key {
 	key := new(Key)
@@ -106,32 +107,33 @@ func newKey() *Key {
 	return key
 }
 
-// A sealer encrypts and decrypts the parts of one layer. Its zero value leaves them in the clear.
-type sealer struct {
+// A crypter encrypts and decrypts the parts of one layer. Its zero value leaves them unencrypted.
+type crypter struct {
 	key  Key
 	aead cipher.AEAD
 }
 
-func newSealer(key *Key) sealer {
+func newCrypter(key *Key) crypter {
 	if key == nil {
-		return sealer{}
+		return crypter{}
 	}
 	// Neither call can fail with a key of this length.
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return sealer{*key, aead}
+	return crypter{*key, aead}
 }
 
-// seal appends the stored form of plain to dst. Each call draws a new nonce.
-func (s sealer) seal(dst, plain []byte) []byte {
+// encrypt appends the stored form of plain to dst. Each call uses a new random nonce.
+func (s crypter) encrypt(dst, plain []byte) []byte {
 	if s.aead == nil {
 		return append(dst, plain...)
 	}
 	return s.aead.Seal(dst, nil, plain, nil)
 }
 
-// open returns the plain bytes, which are in buf or in stored.
-func (s sealer) open(buf, stored []byte) ([]byte, error) {
+// open decrypts stored bytes. The result uses the memory of buf, or is stored itself if the layer
+// is not encrypted.
+func (s crypter) open(buf, stored []byte) ([]byte, error) {
 	if s.aead == nil {
 		return stored, nil
 	}

@@ -57,12 +57,12 @@ func TestOnlyTheHeadsKeyOpensAChain(t *testing.T) {
 
 // A former reader knows the key, so encryption alone would not stop these.
 func TestTheKeyDoesNotLetAnybodyChangeALayer(t *testing.T) {
-	const stored = ChunkSize + sealOverhead
+	const stored = ChunkSize + encryptionOverhead
 	for name, tamper := range map[string]func(object []byte, key *Key){
 		"swapped": func(object []byte, _ *Key) {
 			copy(object, slices.Concat(object[stored:2*stored], object[:stored]))
 		},
-		"forged": func(object []byte, key *Key) { copy(object, newSealer(key).seal(nil, noise(ChunkSize + 1)[1:])) },
+		"forged": func(object []byte, key *Key) { copy(object, newCrypter(key).encrypt(nil, noise(ChunkSize + 1)[1:])) },
 	} {
 		s := stack{encrypt: true}
 		s.push(t, all(noise(2*ChunkSize), nil))

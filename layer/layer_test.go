@@ -145,7 +145,7 @@ func TestAChainReadsAsItsModel(t *testing.T) {
 			size := len(model)
 			switch {
 			case depth == 0 || r.IntN(4) == 0:
-				size = r.IntN([]int{3 * BlockSize, 2 * MaxChunkSize, 2*shareSize + 2*MaxChunkSize}[seed%3])
+				size = r.IntN([]int{3 * BlockSize, 2 * MaxChunkSize, 2*batchSize + 2*MaxChunkSize}[seed%3])
 			case r.IntN(2) == 0:
 				size = max(0, size+r.IntN(2*BlockSize)-BlockSize)
 			}
@@ -174,12 +174,12 @@ func TestAChainReadsAsItsModel(t *testing.T) {
 
 func TestOnlyChangedBlocksAreStored(t *testing.T) {
 	var s stack
-	data := noise(2*shareSize + 100)
+	data := noise(2*batchSize + 100)
 	s.push(t, all(data, nil))
 	if size := s.push(t, all(data, s.image(t))); size > 20 {
 		t.Errorf("an unchanged file took %d bytes", size)
 	}
-	data[shareSize+5]++
+	data[batchSize+5]++
 	clear(data[:ChunkSize])
 	if size := s.push(t, all(data, s.image(t))); size > BlockSize+100 {
 		t.Errorf("one changed byte and some zeros took %d bytes", size)
@@ -235,7 +235,7 @@ func flipEveryByte(t *testing.T, s stack) {
 			if !bytes.Equal(got, want[m.Name]) {
 				t.Fatal("wrong bytes were returned")
 			}
-			// One share needs one file, and nothing is read from it afterwards.
+			// One batch needs one file, and nothing is read from it afterwards.
 			if _, err := (Builder{NewScratch: func() (Scratch, error) { return scratch, nil }}).Build(t.Context(), all(got, m)); err != nil {
 				return err
 			}
@@ -316,7 +316,7 @@ func FuzzReader(f *testing.F) {
 		var s stack
 		if encrypted {
 			s.key = &Key{1}
-			x.sealer = newSealer(s.key)
+			x.crypter = newCrypter(s.key)
 		}
 		tail := x.finishTail(plain)
 		s.add(seeds.layers[0].Spec.Kind, seeds.objects[0])

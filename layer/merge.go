@@ -22,7 +22,7 @@ func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, er
 	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
 }
 
-// MergeSize returns how many bytes Merge will tell Progress of.
+// MergeSize returns the total number of bytes that Merge will report to Progress.
 func MergeSize(chain *Chain, from int) int64 {
 	return DataSize(mergeInputs(chain, chain.prefix(from)))
 }
@@ -44,7 +44,8 @@ func mergeInputs(chain, below *Chain) []Input {
 	return inputs
 }
 
-// decidedAbove returns the blocks of a file that the kept layers alone would get wrong.
+// decidedAbove returns the ranges of a file whose content is set by the layers above the first kept
+// layers. A merged layer has to cover these ranges.
 func decidedAbove(m *Image, kept int) (extents []Extent) {
 	var end int64
 	add := func(from, to int64, zero bool) {
@@ -70,7 +71,8 @@ func decidedAbove(m *Image, kept int) (extents []Extent) {
 	return extents
 }
 
-// sumCutBlock returns the sum of a block for which the chain has none, or the zero Sum for zeros.
+// sumCutBlock reads and hashes a block for which the chain stores no sum, because the file was once
+// truncated within it. It returns the zero Sum for a block of zeros.
 func sumCutBlock(ctx context.Context, m *Image, offset int64) (Sum, error) {
 	var block [BlockSize]byte
 	for p := range m.Pieces(offset, BlockSize) {
@@ -88,7 +90,7 @@ func sumCutBlock(ctx context.Context, m *Image, offset int64) (Sum, error) {
 	return sumUnlessZero(block[:]), nil
 }
 
-// A blockUse says which of a worker's blocks a part of a chunk is for.
+// A blockUse says that a range of a chunk is needed for the block in one of a worker's slots.
 type blockUse struct {
 	slot         int
 	skip, length int64
@@ -97,8 +99,9 @@ type blockUse struct {
 // parallelMergeReads is how many requests one worker of a merge makes at once.
 const parallelMergeReads = 16
 
-// gather fetches the new blocks of a share of a merge into the worker's slots. A
-// chunk that is wanted whole is not decompressed: its payload takes its slots.
+// gather fetches into the worker's slots the blocks that a batch of a merge has to store. If all of
+// a chunk is needed, it is not decompressed, and its compressed payload is put in its slots
+// instead.
 func (w *worker) gather(ctx context.Context, m *Image) error {
 	uses := map[*Chunk][]blockUse{}
 	var chunks []*Chunk
@@ -115,7 +118,7 @@ func (w *worker) gather(ctx context.Context, m *Image) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelMergeReads)
-	for run := range Runs(SortChunks(chunks), shareSize/2, m.chain.maxGap()) {
+	for run := range Runs(SortChunks(chunks), batchSize/2, m.chain.maxGap()) {
 		group.Go(func() error {
 			return m.chain.readPayloads(ctx, run, func(c *Chunk, payload []byte) error {
 				return w.place(m.chain, c, payload, uses[c])
@@ -142,7 +145,8 @@ func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) 
 		block := w.slot(use.slot)
 		copy(block, data[use.skip:][:use.length])
 		clear(block[use.length:])
-		// The sum of the new chunk may rest on this one, and a wrong one would make it unreadable.
+		// The new chunk's sum may be computed from this block's sum, so a wrong one would make the
+		// new chunk unreadable.
 		if SumOf(block) != w.blocks[use.slot].sum {
 			return chain.blame(c.Layer(), corrupt("a block of the chunk at byte %d does not match its sum", c.Offset))
 		}

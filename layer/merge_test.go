@@ -46,7 +46,7 @@ func change(r *rand.Rand, model map[string][]byte, name string, parent *Chain) I
 	size := len(old)
 	switch {
 	case !exists || r.IntN(6) == 0:
-		size = r.IntN([]int{3 * BlockSize, 4 * ChunkSize, shareSize + MaxChunkSize}[r.IntN(3)])
+		size = r.IntN([]int{3 * BlockSize, 4 * ChunkSize, batchSize + MaxChunkSize}[r.IntN(3)])
 	case r.IntN(3) == 0:
 		size = max(0, size+r.IntN(2*BlockSize)-BlockSize)
 	}
@@ -102,8 +102,8 @@ func TestMergesAndExtendedChainsReadAsTheirModel(t *testing.T) {
 }
 
 func TestIdenticalBlocksAreStoredOnce(t *testing.T) {
-	memory := noise(2*shareSize + 5*BlockSize)
-	disk := slices.Concat(noise(BlockSize), memory[shareSize:], memory[:7*BlockSize], memory[:7*BlockSize])
+	memory := noise(2*batchSize + 5*BlockSize)
+	disk := slices.Concat(noise(BlockSize), memory[batchSize:], memory[:7*BlockSize], memory[:7*BlockSize])
 	var s stack
 	size := s.push(t, named("disk", disk), named("memory", memory))
 	if limit := int64(len(memory)+BlockSize) * 101 / 100; size > limit {

@@ -6,13 +6,14 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// isNoise guesses that zstd would not shrink some blocks, in a fifth of the time
-// that it takes to find out. A wrong guess costs only space.
+// isNoise guesses whether some blocks are incompressible, in a fifth of the time that zstd takes to
+// find out. A wrong guess costs only space.
 func isNoise(blocks []byte) bool {
 	if !evenlySpread(blocks) {
 		return false
 	}
-	// The search takes ever longer strides while it finds nothing, so it starts afresh now and then.
+	// The estimator skips ahead faster and faster while it finds no matches, so we restart it every
+	// 64 KiB.
 	for piece := range slices.Chunk(blocks, 64<<10) {
 		if s2.EstimateBlockSize(piece) > 0 {
 			return false
@@ -21,7 +22,8 @@ func isNoise(blocks []byte) bool {
 	return true
 }
 
-// evenlySpread reports whether, in a sample, two bytes are equal hardly more often than by chance.
+// evenlySpread reports whether a sample of the bytes looks uniformly random: two of its bytes are
+// equal hardly more often than by chance.
 func evenlySpread(blocks []byte) bool {
 	var seen [256]int
 	var bytes, pairs, equal int

@@ -16,15 +16,15 @@ type Object struct {
 	Size int64
 	// IndexCost is how much of a chain's budget for indexes the layer takes.
 	IndexCost int64
-	// Key opens the layer and its ancestors. It is nil if the layer is in the clear.
+	// Key opens the layer and its ancestors. It is nil if the layer is not encrypted.
 	Key *Key
 
 	index    *index
 	segments []segment
 }
 
-// A segment is a range of an Object. It is in scratch space, or it is a chunk
-// in the clear that did not shrink, and is read from its file again.
+// A segment is a range of an Object. Usually its bytes are in a scratch file. An unencrypted chunk
+// that did not compress is not copied there, and is read again from its input file.
 type segment struct {
 	offset, size int64
 
@@ -33,7 +33,7 @@ type segment struct {
 
 	in     *Input
 	blocks []extent
-	crc    uint32 // tells whether the blocks are still the ones that the index describes
+	crc    uint32 // detects whether the file's blocks have changed since they were hashed
 }
 
 func (o *Object) add(segments ...segment) {
@@ -44,7 +44,7 @@ func (o *Object) add(segments ...segment) {
 	}
 }
 
-// addTail ends the object with its index, and describes it.
+// addTail appends the index to the object, and sets Kind and IndexCost.
 func (o *Object) addTail() error {
 	tail := o.index.encodeTail()
 	if len(tail) > maxTail {

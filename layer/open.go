@@ -71,8 +71,8 @@ func (c *Chain) Extend(source Source, object *Object) (*Chain, error) {
 type opener struct {
 	chain      *Chain
 	budget     budget
-	headLoaded chan struct{} // closed once the head's index, which has the other keys, is in the chain
-	built      *Object       // if set, it has the head's tail
+	headLoaded chan struct{} // closed once the head's index, which has the other layers' keys, is loaded
+	built      *Object       // if set, the head's tail is read from this and not from the source
 }
 
 func newOpener(source Source, o OpenOptions) *opener {
@@ -96,7 +96,8 @@ func (op *opener) load(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	// An index from the pool must not open a layer for somebody who lacks its key.
+	// Check the key even if the index came from the pool. Otherwise a caller without the key could
+	// read the layer.
 	key, err := op.key(ctx, i, x.descriptor)
 	if err != nil {
 		return err
@@ -127,7 +128,7 @@ func (op *opener) read(ctx context.Context, i int) (*index, error) {
 	if err != nil {
 		return nil, err
 	}
-	fresh := &index{descriptor: d, sealer: newSealer(key), depth: i}
+	fresh := &index{descriptor: d, crypter: newCrypter(key), depth: i}
 	x, err := c.options.Pool.findOrAdd(l, i, func(chargePool func(int64) error) (*index, error) {
 		err := chargePool(d.tailSize)
 		if err != nil {
@@ -166,7 +167,7 @@ func (op *opener) readTail(ctx context.Context, i int, d descriptor) ([]byte, er
 	})
 }
 
-// key returns the key of layer i, or nil if the layer is in the clear.
+// key returns the key of layer i, or nil if the layer is not encrypted.
 func (op *opener) key(ctx context.Context, i int, d descriptor) (*Key, error) {
 	c := op.chain
 	if !d.encrypted {

@@ -8,19 +8,20 @@ import (
 	"sync"
 )
 
-// A worker turns shares into extents and chunks, one after another.
+// A worker turns batches into extents and chunks, one batch after another.
 type worker struct {
 	job *buildJob
-	// The kernel takes the writes to one file one at a time, and slower than all cores compress.
+	// Each worker has its own scratch file. The kernel serialises the writes to one file, so a
+	// single file could not keep up with all cores.
 	spool
 	*workspace
-	shrank bool // the share's last chunk did
+	shrank bool // the batch's last chunk got smaller when compressed
 }
 
-// A workspace is the memory that a worker uses for each share, so that it makes no garbage.
+// A workspace is the memory that a worker uses for each batch, so that it makes no garbage.
 type workspace struct {
-	data    [shareSize]byte // a slot for each block
-	changes []extent        // in the file's order: zeros, or one block that at finds in blocks
+	data    [batchSize]byte // a slot for each block
+	changes []extent        // in file order; each is zeros, or one block, whose index in blocks is at
 	blocks  []pendingBlock  // one for each slot that is in use
 	packed  []byte          // a chunk, once it is compressed
 	stored  []byte          // chunks that are yet to be written to the spool
@@ -50,7 +51,7 @@ func (w *worker) release() { workspaces.Put(w.workspace) }
 
 func (w *worker) slot(n int) []byte { return w.data[n*BlockSize:][:BlockSize] }
 
-func (w *worker) pack(ctx context.Context, s *share) error {
+func (w *worker) pack(ctx context.Context, s *batch) error {
 	err := w.findChanges(ctx, s)
 	if err != nil {
 		return err
@@ -83,8 +84,9 @@ func sumUnlessZero(block []byte) Sum {
 	return SumOf(block)
 }
 
-// findChanges compares a share with the parent. Except in a merge, it leaves the changed blocks in their slots.
-func (w *worker) findChanges(ctx context.Context, s *share) error {
+// findChanges compares a batch with the parent. Except in a merge, it leaves the changed blocks in
+// their slots.
+func (w *worker) findChanges(ctx context.Context, s *batch) error {
 	w.changes = w.changes[:0]
 	w.blocks = w.blocks[:0]
 	seen := 0
@@ -110,9 +112,10 @@ func (w *worker) findChanges(ctx context.Context, s *share) error {
 	return nil
 }
 
-// compare goes through a range, before which the share has so many blocks. It
-// reads into the free slots, so no block is moved unless one before it is dropped.
-func (w *worker) compare(ctx context.Context, s *share, offset, length int64, seen int) error {
+// compare finds the changed blocks in one range of a batch. seen is the number of the batch's
+// blocks before that range. It reads straight into the free slots, so a block has to be moved only
+// if an earlier one is dropped.
+func (w *worker) compare(ctx context.Context, s *batch, offset, length int64, seen int) error {
 	first := len(w.blocks)
 	merging := s.in.from != nil
 	if !merging {
@@ -164,10 +167,11 @@ func (w *worker) addZeros(in *Input, from, to int64) {
 	}
 }
 
-// numberInOrder has a share numbered once all before it have been, so that a layer
-// does not depend on how its workers were scheduled. The worker who ends a gap numbers
-// the shares that wait behind it too, which is much faster than waking each in turn.
-func (job *buildJob) numberInOrder(s *share, w *worker) {
+// numberInOrder numbers a batch's blocks once all earlier batches have been numbered, so that a
+// layer does not depend on how its workers were scheduled. A worker that finishes the earliest
+// batch also numbers the later ones that are waiting, which is much faster than waking their
+// workers in turn.
+func (job *buildJob) numberInOrder(s *batch, w *worker) {
 	job.numbering.Lock()
 	defer job.numbering.Unlock()
 	s.worker = w
@@ -178,8 +182,9 @@ func (job *buildJob) numberInOrder(s *share, w *worker) {
 	}
 }
 
-// numberBlocks adds the share's extents to its file, and marks the blocks that the layer does not have yet.
-func (w *worker) numberBlocks(s *share) error {
+// numberBlocks adds the batch's extents to its file, and marks the blocks that the layer does not
+// have yet.
+func (w *worker) numberBlocks(s *batch) error {
 	w.job.blocks.numbers.warm(w.blocks)
 	for _, e := range w.changes {
 		if e.at != zeros {
@@ -213,7 +218,7 @@ func appendExtent(extents []extent, e extent) []extent {
 	return extents
 }
 
-func (w *worker) dropDuplicates(s *share) {
+func (w *worker) dropDuplicates(s *batch) {
 	kept := 0
 	for i, b := range w.blocks {
 		if !b.isNew {
@@ -229,7 +234,7 @@ func (w *worker) dropDuplicates(s *share) {
 }
 
 // writeChunks stores the blocks in the slots.
-func (w *worker) writeChunks(s *share) error {
+func (w *worker) writeChunks(s *batch) error {
 	w.stored = w.stored[:0]
 	w.shrank = false
 	for first := 0; first < len(w.blocks); {
@@ -238,10 +243,11 @@ func (w *worker) writeChunks(s *share) error {
 		first += len(blocks)
 		c.Stored = int32(len(payload)) + int32(w.job.index.overhead())
 		s.chunks = append(s.chunks, c)
-		// An encrypted chunk is always spooled, so that it is encrypted only once, whatever happens to its file.
+		// An encrypted chunk always goes to the scratch file. That way it is encrypted only once,
+		// even if its input file changes.
 		spooled := c.Stored != c.Size || w.job.Encrypt || s.in.from != nil
 		if spooled {
-			w.stored = w.job.index.seal(w.stored, payload)
+			w.stored = w.job.index.encrypt(w.stored, payload)
 		}
 		if !spooled || len(w.stored) >= MaxChunkSize {
 			err := w.flush(s)
@@ -256,7 +262,8 @@ func (w *worker) writeChunks(s *share) error {
 	return w.flush(s)
 }
 
-// nextChunk makes a chunk of the slots from first on. One that hardly shrinks is left as it is.
+// nextChunk makes a chunk of the slots that start at first. If compression saves too little, the
+// chunk is stored uncompressed.
 func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
 	copied := w.blocks[first].copied
 	if copied != nil {
@@ -267,7 +274,8 @@ func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
 		end++
 	}
 	data := w.data[first*BlockSize : end*BlockSize]
-	// After a chunk that shrank, the next is likely to, and looking for noise would be wasted.
+	// If the last chunk compressed well, this one probably will too, so skip the test for
+	// incompressible data.
 	if w.shrank || !isNoise(data) {
 		w.packed = encoder().EncodeAll(data, w.packed[:0])
 		w.shrank = len(w.packed) < len(data)-len(data)/32
@@ -282,7 +290,7 @@ func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
 	return Chunk{Size: int32(len(data)), sum: SumOf(sums)}, data
 }
 
-func (w *worker) flush(s *share) error {
+func (w *worker) flush(s *batch) error {
 	if len(w.stored) == 0 {
 		return nil
 	}

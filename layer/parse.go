@@ -51,7 +51,7 @@ func (x *index) decodeTail(tail []byte, objectSize int64, charge func(int64) err
 	}
 	plain, err := x.open(tail, tail[:n])
 	if err != nil {
-		return ErrKey // the catalog has vouched for the bytes
+		return ErrKey // the bytes matched their checksum, so the key must be wrong
 	}
 	p := &parser{rest: plain, charge: charge}
 	p.ancestors(x)

@@ -6,8 +6,8 @@ type Urgency int
 const (
 	// Background is for a merge that nobody waits for.
 	Background Urgency = iota
-	// Leaving is for the last checkpoint on a host, which waits for the merge.
-	// It has the same rules, because a sandbox that keeps moving gets no other merges.
+	// Leaving is for the last checkpoint on a host, which waits for the merge. It has the same
+	// rules as Background, because a sandbox that keeps moving gets no other merges.
 	Leaving
 	// Forced is for a chain that must become shorter now. At least its upper half is merged.
 	Forced
@@ -30,14 +30,15 @@ const (
 	// crowdedDepth is the depth at which shared layers are merged too. It leaves
 	// a background merge time to finish before the chain is full.
 	crowdedDepth = 40
-	// fewestMerged keeps merges of the newest layers apart. A sandbox's previous
-	// checkpoint still shares the layers below its last merge, and must have time to go.
+	// fewestMerged is the fewest layers that a merge combines, which keeps merges from following
+	// each other too closely. A sandbox's previous checkpoint still uses the layers that its last
+	// merge replaced, and needs time to be deleted.
 	fewestMerged = 3
 )
 
-// PlanMerge says whether to merge the layers [from:] of a chain. Other snapshots
-// share its first layers, as many as shared says. Merging those would free
-// nothing, so they are left alone unless the chain is too deep. It makes no request.
+// PlanMerge says whether to merge the layers [from:] of a chain. shared is the number of layers at
+// the start of the chain that other snapshots use too. Merging those would free nothing, so they
+// are left alone unless the chain is too deep. It makes no request.
 func PlanMerge(chain *Chain, shared int, urgency Urgency) (from int, ok bool) {
 	if chain.Depth() < 2 {
 		return 0, false
@@ -80,8 +81,10 @@ func (p mergePolicy) mostWasteful(usage []Usage, shared int) (from int, ok bool)
 	return from, worst > 0 && stored > p.maxWaste*visible
 }
 
-// topTier returns at least the fewest top layers, down to the first that dwarfs those
-// above it. So a byte is uploaded again only into a layer several times as large as its last.
+// topTier returns where a merge for depth should start. It takes at least fewest layers from the
+// top, and goes on down until it meets a layer that is large compared with those above it (see
+// dwarfs). So a byte is uploaded again only into a layer that is several times as large as its last
+// one.
 func (p mergePolicy) topTier(usage []Usage, lowest, fewest int) (from int) {
 	var above float64
 	for from = len(usage); from > lowest; from-- {

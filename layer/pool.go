@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Identity names a layer among those of all repositories. It rests on the
-// layer's key in the bucket, which the catalog chose, and not only on the
-// checksums, which its writer merely claims.
+// Identity returns a string that identifies a layer among those of all repositories. It includes
+// the layer's object key, which the catalog chose. Checksums alone would not do, because a layer's
+// writer can claim any checksum.
 func Identity(l *api.Layer) string {
 	return l.Key + " " + l.Id + " " + l.Spec.Kind
 }
@@ -21,7 +21,8 @@ func Identity(l *api.Layer) string {
 // pool for as long as some Chain refers to it. A nil pool shares and bounds nothing.
 type IndexPool struct {
 	limit int64
-	// decoding makes forks that open together decode each index only once. A layer takes the lock of its depth.
+	// decoding has a lock for each depth in a chain. It makes forks that are opened at the same
+	// time decode each index only once.
 	decoding [64]sync.Mutex
 
 	mu      sync.Mutex
@@ -72,7 +73,7 @@ func (p *IndexPool) findOrAdd(l *api.Layer, depth int, decode func(charge func(i
 		p.used -= spent
 		return nil, err
 	}
-	p.used -= p.entries[Identity(l)].cost // that of a dead entry
+	p.used -= p.entries[Identity(l)].cost // subtract any stale entry that this one replaces
 	p.entries[Identity(l)] = poolEntry{weak.Make(x), spent}
 	if len(p.entries) >= p.sweepAt {
 		p.sweep()
@@ -80,7 +81,7 @@ func (p *IndexPool) findOrAdd(l *api.Layer, depth int, decode func(charge func(i
 	return x, nil
 }
 
-// charge counts the bytes even if it fails.
+// charge counts bytes against the pool's limit. They stay counted even if it returns an error.
 func (p *IndexPool) charge(bytes int64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -89,7 +90,7 @@ func (p *IndexPool) charge(bytes int64) error {
 		p.sweep()
 	}
 	if p.used > p.limit {
-		runtime.GC() // only the collector knows which indexes are still in use
+		runtime.GC() // only Go's garbage collector knows which indexes are still in use
 		p.sweep()
 	}
 	if p.used > p.limit {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxRead is the most that a Chain asks of its Source at once, but for an index.
+	// MaxRead is the most that a Chain asks of its Source at once, except when it reads an index.
 	MaxRead = 4 << 20
 	// SmallGap is how many unwanted bytes are worth fetching to spare a request.
 	SmallGap = 64 << 10
@@ -46,7 +46,8 @@ func Runs(chunks []*Chunk, limit, maxGap int64) iter.Seq[[]*Chunk] {
 	}
 }
 
-// maxGap is zero for a cache, which may have the chunks and lack the bytes between them.
+// maxGap returns how many unwanted bytes a read may fetch to join two chunks. It is zero for a
+// cache, which may have the chunks but not the bytes between them.
 func (c *Chain) maxGap() int64 {
 	_, cached := c.source.(RetryingSource)
 	if cached {
@@ -79,13 +80,14 @@ func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chun
 		size := run[len(run)-1].End() - start
 		*buffer = slices.Grow((*buffer)[:0], int(size))
 		stored := (*buffer)[:size]
-		var failure error // of use, which no other bytes would repair
+		var failure error // an error from use, which fetching again would not repair
 		err := c.readVerified(ctx, x.depth, stored, start, func() error {
-			// A second call goes on from the chunk that was wrong.
+			// If the source fetches again and calls this a second time, it resumes at the chunk
+			// that was wrong.
 			for ; len(run) > 0 && failure == nil; run = run[1:] {
 				chunk := run[0]
-				sealed := stored[chunk.Offset-start : chunk.End()-start]
-				payload, err := x.open(sealed, sealed)
+				ciphertext := stored[chunk.Offset-start : chunk.End()-start]
+				payload, err := x.open(ciphertext, ciphertext)
 				if err != nil || payloadSum(payload, int(chunk.Size)) != chunk.sum {
 					return corrupt("the chunk at byte %d does not match its checksum", chunk.Offset)
 				}
@@ -101,10 +103,10 @@ func (c *Chain) readPayloads(ctx context.Context, chunks []*Chunk, use func(chun
 	return nil
 }
 
-// payloadSum returns the sum that an index has for a chunk of size bytes. Its
-// payload is the chunk after compression and before encryption. Hashing that costs a
-// reader the least. If the chunk did not shrink, the sum is that of its blocks'
-// sums, which its writer has already.
+// payloadSum returns the checksum that an index stores for a chunk of size bytes. The payload is
+// the chunk after compression and before encryption, which is the cheapest form for a reader to
+// hash. For an uncompressed chunk it hashes the sums of the blocks instead, because the writer has
+// already computed those.
 func payloadSum(payload []byte, size int) Sum {
 	if len(payload) < size {
 		return SumOf(payload)

@@ -5,16 +5,17 @@ import (
 	"slices"
 )
 
-// shareSize is how much of a file one worker takes at a time. No chunk spans two shares.
-const shareSize = 2 << 20
+// batchSize is how much of a file one worker takes at a time. No chunk spans two batches.
+const batchSize = 2 << 20
 
-// A share is a part of a file on its way into a layer.
-type share struct {
+// A batch is a part of a file that one worker packs into a layer.
+type batch struct {
 	in      *Input
 	version *version
 	extents []Extent // of whole blocks
-	// These have a sum for each block of the extents that are not zeros. They are
-	// empty if the input has no Base, or is not part of a merge.
+	// These have a sum for each block of the extents that are not zeros. baseSums are from the
+	// parent's file, and are empty if the input has no Base. ownSums are from the file being
+	// merged, and are empty outside a merge.
 	baseSums, ownSums []Sum
 
 	worker   *worker    // set once it has found the changes
@@ -24,34 +25,34 @@ type share struct {
 	segments []segment
 }
 
-// split rounds a file's extents up to whole blocks, and deals them out.
-func split(in *Input, v *version) []*share {
-	var shares []*share
+// split rounds a file's extents up to whole blocks, and divides them into batches.
+func split(in *Input, v *version) []*batch {
+	var batches []*batch
 	var room int64
 	for _, e := range in.Extents {
 		end := RoundUp(e.Offset + e.Length)
 		for from := e.Offset; from < end; {
 			if room == 0 {
-				shares = append(shares, &share{in: in, version: v, numbered: make(chan error, 1)})
-				room = shareSize
+				batches = append(batches, &batch{in: in, version: v, numbered: make(chan error, 1)})
+				room = batchSize
 			}
 			next := Extent{Offset: from, Length: end - from, Zero: e.Zero}
 			if !e.Zero {
 				next.Length = min(next.Length, room)
 				room -= next.Length
 			}
-			last := shares[len(shares)-1]
+			last := batches[len(batches)-1]
 			last.extents = append(last.extents, next)
 			from += next.Length
 		}
 	}
-	return shares
+	return batches
 }
 
-// loadSums gives some shares of a file the sums that are known without reading it.
-func loadSums(ctx context.Context, in *Input, shares []*share) error {
+// loadSums fills in the batches' baseSums and ownSums, from the sums that existing layers store.
+func loadSums(ctx context.Context, in *Input, batches []*batch) error {
 	var extents []Extent
-	for _, s := range shares {
+	for _, s := range batches {
 		extents = append(extents, s.extents...)
 	}
 	extents = slices.DeleteFunc(extents, func(e Extent) bool { return e.Zero })
@@ -66,8 +67,8 @@ func loadSums(ctx context.Context, in *Input, shares []*share) error {
 	if err != nil {
 		return err
 	}
-	for i, s := range shares {
-		start := i * shareSize / BlockSize // every share but the last is full
+	for i, s := range batches {
+		start := i * batchSize / BlockSize // every batch but the last is full
 		s.baseSums = base[min(start, len(base)):]
 		s.ownSums = own[min(start, len(own)):]
 	}

@@ -11,14 +11,14 @@ import (
 // A sumsWanted asks for consecutive sums from one page of a layer.
 type sumsWanted struct {
 	page int64
-	skip int64 // sums of the page
+	skip int64 // how many of the page's sums to skip
 	into []Sum
 }
 
-// Sums returns the sum of each block of the extents, in their order, for 0.4% of
-// the cost of reading the blocks. The last block of the file counts as padded with
-// zeros. It gives the zero Sum where no stored block stands for the file's: for
-// zeros, past the file's end, and where the file was once cut within the block.
+// Sums returns the sum of each block of the extents, in their order, for 0.4% of the cost of
+// reading the blocks. The last block of the file counts as padded with zeros. It gives the zero Sum
+// where the chain stores no matching block: for zeros, past the file's end, and where the file was
+// once cut within the block.
 func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
 	var total int64
 	for _, e := range extents {
@@ -69,7 +69,7 @@ func (p Piece) appendWanted(wanted []sumsWanted, into []Sum) []sumsWanted {
 	return wanted
 }
 
-// readSums serves wishes that are sorted by page, with one read.
+// readSums fetches the wanted sums with one read. They must be sorted by page.
 func (c *Chain) readSums(ctx context.Context, x *index, wanted []sumsWanted) error {
 	start := x.pageOffset(wanted[0].page)
 	size := x.pageOffset(wanted[len(wanted)-1].page+1) - start
@@ -81,9 +81,9 @@ func (c *Chain) readSums(ctx context.Context, x *index, wanted []sumsWanted) err
 		var page []byte
 		for i, w := range wanted {
 			if i == 0 || w.page != wanted[i-1].page {
-				sealed := stored[x.pageOffset(w.page)-start : x.pageOffset(w.page+1)-start]
+				ciphertext := stored[x.pageOffset(w.page)-start : x.pageOffset(w.page+1)-start]
 				var err error
-				page, err = x.open(sealed, sealed)
+				page, err = x.open(ciphertext, ciphertext)
 				if err != nil || SumOf(page) != x.pageSums[w.page] {
 					return corrupt("the sums at byte %d do not match their checksum", x.sumsAt+x.pageOffset(w.page))
 				}

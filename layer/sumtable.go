@@ -5,8 +5,9 @@ import (
 	"math/bits"
 )
 
-// A sumTable finds the number of a block by its sum. Only one worker at a time can number blocks, and with
-// a Go map it waited for memory at each one. This table lets it load the slots of many blocks at once.
+// A sumTable finds the number of a block by its sum. Only one worker at a time can number blocks,
+// and with a Go map that worker had a cache miss for every block. This table lets it prefetch the
+// slots of many blocks at once.
 type sumTable struct {
 	seed maphash.Seed // keeps a guest from choosing blocks that crowd one part of the table
 	sums []Sum        // by number
@@ -17,7 +18,7 @@ type sumTable struct {
 }
 
 type sumSlot struct {
-	tag  uint32 // part of the hash, which spares most looks at sums
+	tag  uint32 // part of the hash, which avoids most comparisons of whole sums
 	next uint32 // the block's number plus one, or 0 if the slot is free
 }
 

@@ -9,8 +9,8 @@ import (
 // A Usage says how many bytes a layer has in the store, and how many of those can still be read through its chain.
 type Usage struct{ Stored, Visible int64 }
 
-// Usage returns that of each layer. It makes no request. A layer's index and
-// sums count as visible in the same proportion as its chunks.
+// Usage returns the usage of each layer. It makes no request. A layer's index and sums count as
+// visible in the same proportion as its chunks.
 func (c *Chain) Usage() []Usage {
 	c.measured.Do(c.measure)
 	return slices.Clone(c.usage)

@@ -26,8 +26,8 @@ const SocketName = "agent.sock"
 
 const (
 	retryInterval = 20 * time.Millisecond
-	// maxAbsence is how long a call goes on trying while nobody listens. A restart
-	// takes much less, so after this time the agent is not running.
+	// maxAbsence is how long a call keeps retrying while nothing listens on the socket. A restart
+	// takes much less time, so after this long we conclude that the agent is not running.
 	maxAbsence = 10 * time.Second
 )
 

@@ -18,15 +18,18 @@ var (
 type target struct {
 	shard int // negative if any node is as good as another
 	lane  lane
-	long  bool // it may run for minutes, so the watch ends it only if its node is gone
+	// If long is set, the call may run for minutes, so the watchdog cancels it only if its node is
+	// gone.
+	long bool
 }
 
 var (
 	anyShard   = target{shard: -1}
-	firstShard = target{shard: 0} // it has the holders and the names
+	firstShard = target{shard: 0} // shard 0 has the holders and the names
 )
 
-// shardOf leaves it to a node to say what is wrong with a malformed ID.
+// shardOf returns the shard that an ID names. A malformed ID goes to any node, which will say what
+// is wrong with it.
 func shardOf(id string) target {
 	if shard, ok := ids.ShardOf(id); ok {
 		return target{shard: int(shard)}
@@ -42,7 +45,8 @@ func (t target) in(l lane) target {
 // A method is one call of the API, as made on one node.
 type method[Req, Resp any] = func(*mux.Client, context.Context, *Req) (*Resp, error)
 
-// admin makes a method of one of AdminService, whose client most hosts never need.
+// admin adapts a method of AdminService. The client for that service is made on demand, because
+// most hosts never need it.
 func admin[Req, Resp any](m func(api.AdminServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
 	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Admin(), ctx, req) }
 }

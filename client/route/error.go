@@ -22,8 +22,9 @@ func (e *Error) Error() string        { return e.text }
 func (e *Error) Is(target error) bool { return target == error(e.Reason) }
 func (e *Error) Unwrap() []error      { return e.causes }
 
-// refusal returns the reason why a request was turned down, or nil if it got no answer.
-func refusal(err error, unfit bool) *Error {
+// refusal returns the error with which a request was refused, or nil if the request got no answer.
+// The flag says that the request could not be encoded.
+func refusal(err error, unencodable bool) *Error {
 	ce, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil
@@ -34,14 +35,14 @@ func refusal(err error, unfit bool) *Error {
 	// A request that is too large or cannot be encoded never reaches the code
 	// that states reasons, and sending it again would not help.
 	rejected := ce.Code() == connect.CodeInvalidArgument || ce.Code() == connect.CodeResourceExhausted
-	if unfit || rejected && connect.IsWireError(err) {
+	if unencodable || rejected && connect.IsWireError(err) {
 		return refusal(api.Errorf(api.InvalidArgument, "%s", ce.Message()), false)
 	}
 	return nil
 }
 
-// unanswered is the error of a call that ended, for the given cause, while its
-// outcome was open. The last try's error says what stood in the way.
+// unanswered returns the error for a call that was abandoned, for the given cause, while its
+// outcome was unknown. It includes the error of the last try.
 func unanswered(cause, last error) *Error {
 	e := &Error{Reason: api.Unavailable, causes: []error{cause}}
 	detail := ""

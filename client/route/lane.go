@@ -6,12 +6,13 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// laneWidth bounds the calls that have a turn at one target. Each may take a
-// connection, so without it a short stall would use up the host's ports. The
-// bound is not for each node, because then one shard could hold up the others.
+// laneWidth limits the calls in flight to one target. Each call may use a connection, so without a
+// limit a short stall would use up the host's ports. The limit is per shard and lane rather than
+// per node, so that a slow shard cannot hold up other shards on the same node.
 const laneWidth = 512
 
-// A lane keeps a shard's calls of one sort from waiting behind the others.
+// A lane is a class of calls. Each lane of each shard has its own limit on calls in flight, so that
+// one class does not queue behind another.
 type lane int
 
 const (
@@ -30,13 +31,13 @@ func (r *Router) lane(to target) *semaphore.Weighted {
 	return lane.(*semaphore.Weighted)
 }
 
-// A place is one call's room in a lane, which it may or may not have.
-type place struct {
+// A laneSlot tracks whether one call currently counts against its lane's limit.
+type laneSlot struct {
 	lane  *semaphore.Weighted
 	taken bool
 }
 
-func (p *place) take(ctx context.Context) (err error) {
+func (p *laneSlot) take(ctx context.Context) (err error) {
 	if !p.taken {
 		err = p.lane.Acquire(ctx, 1)
 		p.taken = err == nil
@@ -44,7 +45,7 @@ func (p *place) take(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *place) leave() {
+func (p *laneSlot) leave() {
 	if p.taken {
 		p.lane.Release(1)
 		p.taken = false

@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// A mismatch is a failure that comes from how the client and a node are set up,
-// such as a certificate of another authority. The request was not read.
+// A mismatch is a failure caused by a client and a node being configured differently, such as with
+// certificates from different authorities. The node did not read the request.
 type mismatch struct {
 	why string
 }
@@ -47,9 +47,9 @@ func explainTLS(node string, err error) error {
 	return err
 }
 
-// misconfigured returns an error if trying again is futile: no node has ever
-// answered, all have been tried, and most failed with a mismatch. A Router that has
-// once had an answer keeps trying, so that it outlasts a botched change of certificates.
+// misconfigured returns an error if trying again is futile: no node has ever answered, all have
+// been tried, and most failed with a mismatch. A Router that has once had an answer keeps trying,
+// so that it outlasts a mistaken change of certificates.
 func (r *Router) misconfigured() *Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()

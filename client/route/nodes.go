@@ -15,15 +15,17 @@ import (
 // directly if that is one of them, or if it has many calls for it. One of the
 // preferred nodes relays all other calls (journal/connections.md).
 const (
-	// preferredNodes is enough that nothing is relayed in a small cluster.
+	// preferredNodes is the most nodes that a Router prefers. In a cluster of up to this size, no
+	// call is relayed.
 	preferredNodes = 10
-	// In a larger one most calls are relayed anyway, so fewer do, down to fewestPreferred.
+	// In a larger cluster most calls are relayed anyway, so the Router prefers fewer nodes, down to
+	// fewestPreferred.
 	fewestPreferred = 3
 	// Other nodes are tried only when all preferred ones have been silent for this long. A
 	// host or a network that is merely slow would get slower still by opening more connections.
 	lookFurtherAfter = time.Second
-	// A leader for which there are busyCalls in a second is called directly for busyFor.
-	// Only a few thousand hosts can be that busy with one node.
+	// A leader that gets busyCalls calls within a second is called directly for the next busyFor. A
+	// node can serve only a few thousand hosts that are so busy, which bounds its connections.
 	busyCalls = 50
 	busyFor   = 10 * time.Second
 	// After a call that took longer than slowCall, the next preferred node relays.
@@ -32,7 +34,8 @@ const (
 	idleAfter = 20 * time.Second
 )
 
-// A node is the way to one node. Router.mu guards all but its URL.
+// A node is the Router's connection to one node, and what it knows about it. Router.mu guards all
+// fields but url.
 type node struct {
 	url    string
 	rank   uint64
@@ -40,16 +43,16 @@ type node struct {
 	used   time.Time
 
 	preferred bool
-	calls     int // for the shards that it leads, since counted
+	calls     int // calls for the shards that it leads, since the time in counted
 	counted   time.Time
 	busyUntil time.Time
 
 	down    bool      // it gets no calls until it answers a probe
-	heard   time.Time // its last reply of any kind
+	heard   time.Time // when it last sent a reply of any kind
 	probed  time.Time // when the last probe was sent
 	probing bool
 
-	mismatch *mismatch // why the last call or probe failed, if it was for that
+	mismatch *mismatch // set if the last call or probe failed because of a mismatch
 }
 
 func (r *Router) node(url string) *node {
@@ -61,7 +64,8 @@ func (r *Router) node(url string) *node {
 	return n
 }
 
-// setNodes keeps the seeds, which may be the only addresses this host can reach.
+// setNodes replaces the list of nodes. It always keeps the seeds, because they may be the only
+// addresses that this host can reach.
 func (r *Router) setNodes(urls []string) {
 	for _, n := range r.nodes {
 		n.preferred = false
@@ -82,8 +86,8 @@ func (r *Router) preferred() []*node {
 	return r.nodes[:min(count, len(r.nodes))]
 }
 
-// choose returns the node for a call. Its shard's leader may be unknown, and
-// failed is the node of its last try, if any.
+// choose returns the node to which to send a call. leader is nil if the shard's leader is unknown,
+// and failed is the node on which the call's last try failed, if any.
 func (r *Router) choose(leader, failed *node, now time.Time) *node {
 	if leader != nil && leader.countCall(now) {
 		if !leader.down && leader != failed {
@@ -139,8 +143,8 @@ func (r *Router) other(start int, avoid *node, now time.Time) *node {
 	return best
 }
 
-// avoidRelay has the next preferred node relay from now on, if n is the one that does.
-// The leader may have been the slow one, but a change costs nothing.
+// avoidRelay switches to the next preferred node for relaying, if n is the current relay. The delay
+// may have been the leader's fault rather than n's, but switching costs nothing.
 func (r *Router) avoidRelay(n *node) {
 	preferred := r.preferred()
 	for i := range preferred {

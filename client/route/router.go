@@ -39,7 +39,7 @@ type Router struct {
 	nodes   []*node          // the seeds and the nodes of the latest topology, by rank
 	relay   int              // which of the preferred nodes relays calls
 	leaders map[int]*node
-	waiting list.List // of *attempt, oldest first
+	waiting list.List // the attempts in progress (*attempt), oldest first
 
 	watchTimer *time.Timer
 	watching   bool      // the timer is set for the attempts, and not only for the next refresh
@@ -49,8 +49,8 @@ type Router struct {
 	listed      time.Time // when the whole topology last came
 }
 
-// An attempt is one try of a call. It is also that try's context, which is how
-// the HTTP client reports what it saw.
+// An attempt is one try of a call. It is also that try's context, so that the HTTP client can find
+// it and record what it saw.
 type attempt struct {
 	context.Context
 	cancel context.CancelCauseFunc
@@ -63,10 +63,10 @@ type attempt struct {
 	started time.Time
 	timeout time.Duration
 
-	request   proto.Message
-	unfit     bool // the request could not be encoded
-	mismatch  *mismatch
-	relayedTo string
+	request     proto.Message
+	unencodable bool // the request could not be encoded
+	mismatch    *mismatch
+	relayedTo   string
 }
 
 type attemptKey struct{}
@@ -81,7 +81,8 @@ func (a *attempt) Value(key any) any {
 // RelayedTo implements mux.Listener.
 func (a *attempt) RelayedTo(leader string) { a.relayedTo = leader }
 
-// observer is the HTTP client of the generated code.
+// observer is the HTTP client that the generated code uses. It records in each attempt what
+// happened to its request.
 type observer struct{ http *http.Client }
 
 func (o observer) Do(req *http.Request) (*http.Response, error) {
@@ -91,7 +92,7 @@ func (o observer) Do(req *http.Request) (*http.Response, error) {
 	}
 	// When a request cannot be encoded, Connect sends an empty one in its place.
 	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
-		a.unfit = true
+		a.unencodable = true
 		return nil, errors.ErrUnsupported
 	}
 	resp, err := o.send(req)
@@ -134,7 +135,8 @@ func DefaultHTTP(c *tls.Config) *http.Client {
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 8 * laneWidth,
-		// Nearly all calls go on mux connections. An idle connection beside each would double a node's count.
+		// Nearly all calls use multiplexed connections. Keeping an idle HTTP connection beside each
+		// of those would double the number of connections at a node.
 		IdleConnTimeout: 3 * time.Second,
 	}}
 }
@@ -161,10 +163,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var last error
 	var reconnections int
 	timeout := firstTimeout
-	room := place{lane: r.lane(to)}
-	defer room.leave()
+	slot := laneSlot{lane: r.lane(to)}
+	defer slot.leave()
 	for {
-		if err := room.take(ctx); err != nil {
+		if err := slot.take(ctx); err != nil {
 			return nil, unanswered(err, last)
 		}
 		a, err := r.begin(ctx, to, failed, timeout)
@@ -174,7 +176,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		a.request = any(req).(proto.Message)
 		resp, err := send(a.client, a, req)
 		cut := context.Cause(a)
-		refused := refusal(err, a.unfit)
+		refused := refusal(err, a.unencodable)
 		a.mismatch, _ = errors.AsType[*mismatch](err)
 		r.end(a, err == nil, refused != nil, cut != nil)
 		if a.mismatch != nil {
@@ -199,14 +201,15 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		if cut == errOverdue {
 			timeout *= 2
 		}
-		// An overloaded leader is still the leader; a detour only adds work. And
-		// the call keeps its place, or newer ones would pass it for as long as that lasts.
+		// An overloaded leader is still the leader, so retrying through another node would only add
+		// work. The call also keeps its slot in the lane. Otherwise newer calls would overtake it
+		// for as long as the overload lasts.
 		if refused != nil && refused.Reason == api.Overloaded {
 			failed = nil
 			pause.Lengthen()
 		} else {
 			failed = a.node
-			room.leave()
+			slot.leave()
 		}
 		if cut == errDeposed {
 			continue // the new leader is known, so there is nothing to wait for
@@ -217,11 +220,13 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	}
 }
 
-// maxReconnections is two, because a connection that was busy may outlast the first.
+// maxReconnections is how often a call reconnects after an authentication error. It is two because
+// a connection that was in use may survive the first reconnection.
 const maxReconnections = 2
 
-// reconnect drops all connections, unless that was done since a call began. A connection
-// keeps the certificate of its handshake, which may have been renewed since and then have lapsed.
+// reconnect drops all connections, unless that has already been done after the given time. A
+// connection keeps the certificate with which it was opened, so it can fail when that expires, even
+// though the certificate has been renewed.
 func (r *Router) reconnect(since time.Time) {
 	r.mu.Lock()
 	if r.reconnected.Before(since) {
@@ -234,7 +239,7 @@ func (r *Router) reconnect(since time.Time) {
 	r.http.CloseIdleConnections()
 }
 
-// begin picks a node, and shows the attempt to the watch.
+// begin picks a node for a new attempt, and registers the attempt with the watchdog (see watch.go).
 func (r *Router) begin(ctx context.Context, to target, failed *node, timeout time.Duration) (*attempt, error) {
 	a := &attempt{target: to, timeout: timeout}
 	r.mu.Lock()
@@ -255,7 +260,7 @@ func (r *Router) begin(ctx context.Context, to target, failed *node, timeout tim
 	return a, nil
 }
 
-// end learns what it can from an attempt.
+// end unregisters an attempt, and updates from its outcome which nodes are up and which one leads.
 func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	a.cancel(nil)
 	now := time.Now()
@@ -263,7 +268,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	defer r.mu.Unlock()
 	r.waiting.Remove(a.entry)
 	switch {
-	case a.unfit:
+	case a.unencodable:
 	case succeeded || refused:
 		a.node.heard = now
 		a.node.down = false

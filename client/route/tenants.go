@@ -9,12 +9,13 @@ import (
 
 var _ api.TenantServiceClient = (*Router)(nil)
 
-// tenant is admin for TenantService.
+// tenant adapts a method of TenantService, as admin does for AdminService.
 func tenant[Req, Resp any](m func(api.TenantServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
 	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Tenants(), ctx, req) }
 }
 
-// allShards is for a call that waits for every shard, and so says nothing about the node that has it.
+// allShards is the target of a call that waits for every shard. If such a call is slow, that does
+// not show that its node is at fault.
 var allShards = target{shard: anyShard.shard, long: true}
 
 func (r *Router) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {

@@ -10,27 +10,31 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// One timer watches all attempts, so a call needs none of its own. It cuts an
-// attempt short only on evidence that another would do better, because
+// This file is the watchdog. One timer checks all attempts, so that a call needs no timer of its
+// own. The watchdog cancels an attempt only on evidence that a new one would do better, because
 // repeating calls to a cluster that is merely slow makes it slower.
 const (
 	tick = 50 * time.Millisecond
-	// An attempt is looked at when it has waited this long. No election is quicker.
+	// The watchdog ignores an attempt until it has waited this long, because no election is quicker
+	// than that.
 	probeAfter = 100 * time.Millisecond
 	// A node is probed at most this often.
 	probeEvery = 100 * time.Millisecond
-	// Probes are apart by this fraction of the time that the trouble has lasted, up to
-	// probeRarely. Otherwise those of a whole fleet would add much to an overload.
+	// The interval between probes is the time for which the trouble has lasted, divided by
+	// probeSlowdown, up to probeRarely. Otherwise the probes of a whole fleet would make an
+	// overload much worse.
 	probeSlowdown = 8
 	probeRarely   = time.Second
-	// A node is frozen when it has said nothing for this long since a probe,
-	// while another node has.
+	// A node counts as frozen if it has not replied for this long after a probe, while another node
+	// has replied.
 	frozenAfter = 600 * time.Millisecond
-	// One that only relays a call is left much sooner, since any other can do that.
+	// A node that only relays the call counts as frozen much sooner, because any other node can
+	// relay instead.
 	relayFrozenAfter = 80 * time.Millisecond
-	// A long call would lose minutes of work, so its node may be silent for this long.
+	// Cancelling a long call would lose minutes of work, so its node may be silent for this long.
 	goneAfter = 10 * time.Second
-	// With no evidence, an attempt gets this long. The next gets twice as long.
+	// An attempt times out after this long even if nothing seems wrong with its node. Each timeout
+	// doubles the limit for the next attempt.
 	firstTimeout = 4 * time.Second
 
 	probeTimeout = 3 * time.Second
@@ -65,8 +69,9 @@ func (r *Router) watch() {
 	}
 }
 
-// inspect looks at the attempts that have waited for a while, and returns the
-// node of the oldest, with its age. A second node is then asked who leads.
+// inspect probes the nodes of the attempts that have waited for a while, and cancels the attempts
+// that should be retried. It returns the node and the age of the oldest, so that the caller can ask
+// a different node who leads.
 func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 	var heard time.Time
 	for _, n := range r.nodes {
@@ -76,7 +81,8 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 	}
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		a := e.Value.(*attempt)
-		n, age := a.node, now.Sub(a.started)
+		n := a.node
+		age := now.Sub(a.started)
 		if age < probeAfter {
 			break
 		}
@@ -92,8 +98,8 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			if n.down && age > goneAfter && heard.Sub(n.heard) > goneAfter {
 				a.cancel(errFrozen)
 			}
-		// The others must have answered late in the silence. If this process
-		// was the one that stood still, they have not.
+		// Another node must have answered well after this one was probed. That rules out the case
+		// in which our own process was paused, when all nodes would seem silent.
 		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > a.allowedSilence():
 			n.down = true
 			a.cancel(errFrozen)
@@ -115,7 +121,8 @@ func (a *attempt) allowedSilence() time.Duration {
 
 func probeGap(trouble time.Duration) time.Duration { return min(trouble/probeSlowdown, probeRarely) }
 
-// probeIfDown is for a node that a call would have used if it were up.
+// probeIfDown probes a node that is marked as down, if a probe is due. It is called for nodes that
+// a call would have used if they were up.
 func (r *Router) probeIfDown(n *node, now time.Time) {
 	if n.down && now.Sub(n.probed) >= probeGap(now.Sub(n.heard)) {
 		r.probe(n, now)
@@ -151,9 +158,9 @@ func (r *Router) probe(n *node, now time.Time) {
 	}()
 }
 
-// question asks only about the shards that calls are waiting for, unless the whole
-// topology is due. In a large cluster that is many times longer, and a stall would
-// have every host fetch it again and again.
+// question builds the request for a probe. It asks only about the shards that calls are waiting
+// for, unless a refresh of the whole topology is due. In a large cluster the whole topology is many
+// times longer, and during a stall every host would fetch it again and again.
 func (r *Router) question(now time.Time) *api.GetTopologyRequest {
 	if now.Sub(r.listed) >= refreshEvery/2 {
 		return &api.GetTopologyRequest{}

@@ -50,7 +50,7 @@ export interface AddLayersRequest {
   /** To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
    * makes a hold, even if the catalog has lost the first one, which it reports as released. */
   hold: string;
-  /** which pays for the layers until they are deleted; empty means "default" */
+  /** the namespace that pays for the layers until they are deleted; empty means "default" */
   namespace: string;
   /** as in PinRequest; one that names no snapshot, to start a new chain */
   grant: string;
@@ -59,7 +59,7 @@ export interface AddLayersRequest {
   /** set by nodes */
   caller?: Caller;
   /** The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
-   * keeps it. It is not part of the request's identity. */
+   * keeps it. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
 }
 
@@ -71,13 +71,14 @@ export interface AddLayersResponse {
 /** What an API key may do. It is not secret. */
 export interface ApiKey {
   id: string;
-  /** for people; several keys may have the same */
+  /** a name for people to read; several keys may have the same name */
   name: string;
-  /** Namespaces. One that ends in "*" stands for all that begin with the rest. */
+  /** The namespaces that the key may read. One that ends in "*" matches every namespace with that
+   * prefix. */
   read: string[];
-  /** these can be read too */
+  /** the namespaces that it may write, and also read */
   write: string[];
-  /** within those namespaces */
+  /** it may sign grants, within those namespaces */
   signsGrants: boolean;
   /** it may do all that an admin's certificate may */
   admin: boolean;
@@ -96,9 +97,10 @@ export interface Caller {
   name: string;
   /** "host", "user" or "admin" */
   role: string;
-  /** A user's namespaces. One that ends in "*" stands for all that begin with the rest. */
+  /** The namespaces that a user may read. One that ends in "*" matches every namespace with that
+   * prefix. */
   read: string[];
-  /** these can be read too */
+  /** the namespaces that a user may write, and also read */
   write: string[];
   signsGrants: boolean;
 }
@@ -108,7 +110,8 @@ export interface Caller {
 export interface CheckpointVolumeRequest {
   name: string;
   /** Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-   * the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot. */
+   * the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
+   * makes a snapshot. */
   token: string;
   namespace: string;
   labels: Record<string, string>;
@@ -160,7 +163,7 @@ export interface CreateVolumeRequest {
   /** their sizes, by name */
   files: Record<string, number>;
   memory?: string;
-  /** one that names a namespace, and no snapshot */
+  /** a grant that names a namespace, and no snapshot */
   grant: string;
 }
 
@@ -185,20 +188,20 @@ export interface DeleteSnapshotResponse {
   unknown: boolean;
 }
 
-/** It stands for all calls of one kind that one caller was denied within a few seconds. */
+/** One Denial summarises all calls of one kind that one caller was denied within a few seconds. */
 export interface Denial {
-  /** of the first */
+  /** the time of the first such call */
   unixMs: number;
   /** with no valid credential, only `name` is set, to the caller's address */
   who?: Actor;
   call: string;
-  /** the error of the first */
+  /** the error of the first such call */
   why: string;
   count: number;
 }
 
-/** Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
- * namespace that the volume has been writing to, and need name no snapshot. */
+/** Gives a volume the terms of a new grant, for its next checkpoints. The grant names the namespace
+ * that the volume has been writing to, and does not have to name a snapshot. */
 export interface ExtendVolumeRequest {
   name: string;
   grant: string;
@@ -241,12 +244,12 @@ export interface GetAgentStatusResponse {
   volumes: number;
   /** the server's memory */
   residentBytes: number;
-  /** what this kernel cannot do, and what follows from that */
+  /** the features that this kernel lacks, and what follows from each */
   lacks: string[];
   problems: Problem[];
 }
 
-/** Tells any caller who the node takes it for. */
+/** Tells any caller how the node has identified it. */
 export interface GetCallerRequest {
 }
 
@@ -272,7 +275,7 @@ export interface GetHoldResponse {
   /** root first; only `id` and `transfer`, if it is unconfirmed */
   chain: Layer[];
   renewal?: Renewal;
-  /** the answer rests on the proof, so the hold may have ended since */
+  /** the URLs were signed on the proof alone, so the hold may have ended */
   unconfirmed: boolean;
   /** How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
    * two layers do not count. It is a hint for merging, and may be too high or out of date. */
@@ -291,7 +294,8 @@ export interface GetLayerResponse {
   layer?: Layer;
 }
 
-/** It protects nothing. If a Pin then finds the snapshot gone, the name has moved: ask again. */
+/** Returns the snapshot that a name points to. It takes no hold. If a Pin then finds the snapshot
+ * gone, the name has moved, so ask again. */
 export interface GetNameRequest {
   name: string;
   /** as in PinRequest */
@@ -335,7 +339,7 @@ export interface GetSnapshotRequest {
 
 export interface GetSnapshotResponse {
   snapshot?: Snapshot;
-  /** whole, from one consistent view; it protects nothing */
+  /** the whole chain, from one consistent view; reading it takes no hold */
   chain: Layer[];
 }
 
@@ -353,14 +357,14 @@ export interface GetTopologyResponse {
   nodes: string[];
   /** a URL for each shard, in order; empty while unknown */
   leaders: string[];
-  /** the clock of the node that answered */
+  /** the time on the clock of the node that answered */
   nowUnixMs: number;
   /** only in a brief reply, and only those that are known */
   leaderOf: Record<string, string>;
 }
 
-/** Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
- * Only a suspect is ever given to the fence agent. */
+/** Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
+ * a suspect if it stops. Only a suspect is ever given to the fence agent. */
 export interface HeartbeatRequest {
   holder: string;
   /** the kinds of the present problems of the host's agent, such as "agent_disk_low" */
@@ -398,7 +402,7 @@ export interface Holder {
   /** it has missed its heartbeats; it keeps its holds and is served as before */
   suspect: boolean;
   suspectSinceUnixMs: number;
-  /** what came of the fence agent's last turn */
+  /** the outcome of the fence agent's last attempt */
   notFencedBecause: string;
   /** absent if the fence agent did it, or the cluster has no credentials */
   fencedBy?: Actor;
@@ -423,7 +427,7 @@ export interface LayerSpec {
   kind: string;
   /** of the stored bytes */
   size: number;
-  /** of the stored bytes, in hex; with parts, of their SHA-256s end to end */
+  /** the hash of the stored bytes, in hex; with parts, the hash of their concatenated SHA-256s */
   sha256: string;
   /** Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
    * power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
@@ -442,8 +446,9 @@ export interface ListApiKeysResponse {
   nextPageToken: string;
 }
 
-/** The calls that this node has denied, oldest first. Ask every node for the whole record.
- * A reply may stop early; ask again from just after its last time, until one is empty. */
+/** The calls that this node has denied, oldest first. Ask every node for the whole record. A reply
+ * may be incomplete. Ask again, starting just after the time of its last entry, until a reply is
+ * empty. */
 export interface ListDenialsRequest {
   sinceUnixMs: number;
 }
@@ -452,7 +457,7 @@ export interface ListDenialsResponse {
   denials: Denial[];
 }
 
-/** How a rebooted host finds its earlier lives. */
+/** Lists holders. A rebooted host uses this to find the holders of its earlier boots. */
 export interface ListHoldersRequest {
   /** if it ends in a slash, all hosts that start with it, such as "web-17/cli" */
   host: string;
@@ -503,7 +508,7 @@ export interface ListNamespacesResponse {
   nextPageToken: string;
 }
 
-/** What this node refuses now. */
+/** Lists the credentials that this node refuses at present. */
 export interface ListRevokedRequest {
 }
 
@@ -521,8 +526,9 @@ export interface ListSnapshotsRequest {
   sizes: boolean;
   /** also list the snapshots that are `missing` */
   withMissing: boolean;
-  /** For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
-   * while one has an alarm for a layer, since it could then show snapshots that cannot be restored. */
+  /** Set this if you delete all but the newest snapshots. The listing waits while a shard is
+   * recovering, and is refused while one has an alarm for a layer, since it could then show
+   * snapshots that cannot be restored. */
   onlyIfIntact: boolean;
 }
 
@@ -558,9 +564,9 @@ export interface Namespace {
 export interface NoVm {
 }
 
-/** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
- * If the name is open from a request with the same fields, the reply is that volume as it is
- * now. If it is open from another, the error is `already_exists`. */
+/** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
+ * request with the same fields has already opened the name, the reply is that volume as it is now.
+ * If a different request has, the error is `already_exists`. */
 export interface OpenVolumeRequest {
   name: string;
   /** an ID or a name */
@@ -592,7 +598,7 @@ export interface PackedChain {
   /** each as its difference from the one before */
   serials: number[];
   kindNames: string[];
-  /** places in kind_names */
+  /** indexes into kind_names */
   kinds: number[];
   sizes: number[];
   /** 32 bytes each */
@@ -607,7 +613,7 @@ export interface PackedURLs {
   prefixes: string[];
   /** one for each prefix */
   queries: string[];
-  /** of each object's prefix and query */
+  /** for each object, the index of its prefix and query */
   places: number[];
   /** 32 bytes each */
   signatures: Uint8Array;
@@ -618,14 +624,15 @@ export interface PinRequest {
   holder: string;
   snapshot?: string;
   layer?: string;
-  /** send URLs and a renewal too; it is not part of the request's identity */
+  /** asks for URLs and a renewal too; a retry with the same token may change it */
   presign: boolean;
-  /** likewise; the node may send packed_urls in place of each layer's transfer */
+  /** lets the node send packed_urls in place of each layer's transfer; a retry may change it */
   packUrls: boolean;
-  /** likewise; unless it sends transfers, the node may send packed_chain in place of chain */
+  /** lets the node send packed_chain in place of chain, unless it sends transfers; a retry may
+   * change it */
   packed: boolean;
-  /** A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
-   * identity, and a retry needs neither. A grant names this request's token and snapshot. */
+  /** A host needs a grant, or cites holds; see docs/how-to/grants.md. A retry with the same token
+   * may leave out both. A grant names this request's token and snapshot. */
   grant: string;
   /** Up to three live holds of the caller's, which together have the layers that the request names.
    * A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot. */
@@ -633,7 +640,7 @@ export interface PinRequest {
   /** set by nodes */
   caller?: Caller;
   /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
-   * as its head. It is not part of the request's identity. */
+   * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
 }
 
@@ -645,7 +652,7 @@ export interface PinResponse {
   renewal?: Renewal;
   packedUrls?: PackedURLs;
   packedChain?: PackedChain;
-  /** of the last layer, if that is encrypted; it opens the whole chain */
+  /** the key of the last layer, if that is encrypted; it decrypts the whole chain */
   encryptionKey: Uint8Array;
 }
 
@@ -705,8 +712,8 @@ export interface PublishRequest {
   head: string;
   namespace: string;
   labels: Record<string, string>;
-  /** A snapshot is always younger than those of its ancestors. This names one more snapshot
-   * to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+  /** A new snapshot is always dated after the snapshots of its ancestors. This field names one more
+   * snapshot, or a layer with snapshots, that it must be dated after. Those may already be deleted.
    * Set it when a checkpoint does not descend from the one before, as after a merge. */
   follows: string;
   /** The ID of a snapshot that has the same content, namespace and labels. The new one keeps
@@ -736,7 +743,7 @@ export interface Qemu {
  * A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
  * deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact. */
 export interface Quota {
-  /** on stored_bytes and open_upload_bytes together */
+  /** limits stored_bytes and open_upload_bytes together */
   bytes?: number;
   /** only for a namespace */
   snapshots?: number;
@@ -754,12 +761,12 @@ export interface QuotaScope {
   host?: string;
   /** for each namespace that has no such limit of its own */
   namespaceDefault?: boolean;
-  /** likewise for each host */
+  /** the default for each host that has no such limit of its own */
   hostDefault?: boolean;
 }
 
-/** A holder is one life of one host. The same host and boot_id give the same holder, so an
- * agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody. */
+/** A holder is one boot of one host. The same host and boot_id give the same holder, so an agent
+ * that restarts keeps its holds. A new boot_id gives a new holder and fences nobody. */
 export interface RegisterHostRequest {
   host: string;
   bootId: string;
@@ -779,7 +786,7 @@ export interface ReleaseResponse {
 
 /** When and how to get the next URLs for a hold, with GetHold. */
 export interface Renewal {
-  /** long before these URLs expire */
+  /** when to renew, which is long before these URLs expire */
   afterMs: number;
   /** signed evidence of the hold; keep it as secret as the URLs */
   proof: Uint8Array;
@@ -799,8 +806,9 @@ export interface RetentionRule {
   perLabel: string;
 }
 
-/** Idempotent, and for ever. After the reply this node refuses the credential, and every other
- * does once it has next listed the bucket. It fences nobody, and releases no hold. */
+/** Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
+ * the credential, and every other node does once it has next listed the revocations in the bucket.
+ * It fences nobody, and releases no hold. */
 export interface RevokeRequest {
   /** The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
    * "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token. */
@@ -885,9 +893,9 @@ export interface Snapshot {
   deleted: boolean;
   /** decided by the catalog; see `follows` and `copy_of` in PublishRequest */
   createdUnixMs: number;
-  /** of the whole chain, shared layers too; only in a listing with `sizes` */
+  /** the size of the whole chain, including shared layers; only in a listing with `sizes` */
   size: number;
-  /** the number of layers, likewise */
+  /** the number of layers; only in a listing with `sizes` */
   depth: number;
   /** a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned */
   missing: boolean;
@@ -903,7 +911,7 @@ export interface Snapshot {
 export interface Terms {
   /** the ID of the API key that signed the grant */
   key: string;
-  /** the grant's */
+  /** the grant's token */
   token: string;
   /** the one that the grant named, if any */
   snapshot: string;
@@ -913,7 +921,7 @@ export interface Terms {
   labels: Record<string, string>;
   /** the names of further labels, whose values the host may choose */
   hostLabels: string[];
-  /** for writing */
+  /** the time after which the host may no longer write */
   deadlineUnixMs: number;
 }
 
@@ -927,8 +935,8 @@ export interface Transfer {
 
 /** What a namespace or a host uses. Shards report it every second, so it can be that much behind. */
 export interface Usage {
-  /** The layers that the namespace added, from their sealing until their deletion from the
-   * bucket, even while only other namespaces' snapshots keep them. */
+  /** The size of the layers that the namespace added, from their sealing until their deletion from
+   * the bucket, even while only other namespaces' snapshots keep them. */
   storedBytes: number;
   snapshots: number;
   /** "team/app:1" belongs to "team", and a name with no slash to "default" */
@@ -937,7 +945,7 @@ export interface Usage {
   openUploads: number;
   /** their declared sizes */
   openUploadBytes: number;
-  /** of a host; a fenced one counts for one more hour */
+  /** the holders of a host; a fenced one counts for one more hour */
   holders: number;
 }
 
@@ -964,6 +972,6 @@ export interface Volume {
   visibleBytes: number;
   /** why it cannot be used, if it cannot */
   error: string;
-  /** under which it is checkpointed, if it has a grant */
+  /** the terms under which it is checkpointed, if it has a grant */
   terms?: Terms;
 }

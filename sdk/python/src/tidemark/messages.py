@@ -37,7 +37,7 @@ class AddLayersRequest:
     """To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
     makes a hold, even if the catalog has lost the first one, which it reports as released."""
     namespace: str = ""
-    """which pays for the layers until they are deleted; empty means "default" """
+    """the namespace that pays for the layers until they are deleted; empty means "default" """
     grant: str = ""
     """as in PinRequest; one that names no snapshot, to start a new chain"""
     cited_holds: list[str] = field(default_factory=list)
@@ -46,7 +46,7 @@ class AddLayersRequest:
     """set by nodes"""
     encryption_key: builtins.bytes = b""
     """The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
-    keeps it. It is not part of the request's identity."""
+    keeps it. It is not compared when the token is retried."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,13 +60,14 @@ class ApiKey:
     """What an API key may do. It is not secret."""
     id: str = ""
     name: str = ""
-    """for people; several keys may have the same"""
+    """a name for people to read; several keys may have the same name"""
     read: list[str] = field(default_factory=list)
-    """Namespaces. One that ends in "*" stands for all that begin with the rest."""
+    """The namespaces that the key may read. One that ends in "*" matches every namespace with that
+    prefix."""
     write: list[str] = field(default_factory=list)
-    """these can be read too"""
+    """the namespaces that it may write, and also read"""
     signs_grants: bool = False
-    """within those namespaces"""
+    """it may sign grants, within those namespaces"""
     admin: bool = False
     """it may do all that an admin's certificate may"""
     expires_unix_ms: int = 0
@@ -86,9 +87,10 @@ class Caller:
     role: str = ""
     """"host", "user" or "admin" """
     read: list[str] = field(default_factory=list)
-    """A user's namespaces. One that ends in "*" stands for all that begin with the rest."""
+    """The namespaces that a user may read. One that ends in "*" matches every namespace with that
+    prefix."""
     write: list[str] = field(default_factory=list)
-    """these can be read too"""
+    """the namespaces that a user may write, and also read"""
     signs_grants: bool = False
 
 
@@ -99,7 +101,8 @@ class CheckpointVolumeRequest:
     name: str = ""
     token: str = ""
     """Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-    the same snapshot, unless 16 later ones have been made. Without a token, each call makes a snapshot."""
+    the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
+    makes a snapshot."""
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     last: bool = False
@@ -157,7 +160,7 @@ class CreateVolumeRequest:
     """their sizes, by name"""
     memory: str | None = None
     grant: str = ""
-    """one that names a namespace, and no snapshot"""
+    """a grant that names a namespace, and no snapshot"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -186,21 +189,21 @@ class DeleteSnapshotResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class Denial:
-    """It stands for all calls of one kind that one caller was denied within a few seconds."""
+    """One Denial summarises all calls of one kind that one caller was denied within a few seconds."""
     unix_ms: int = 0
-    """of the first"""
+    """the time of the first such call"""
     who: Actor | None = None
     """with no valid credential, only `name` is set, to the caller's address"""
     call: str = ""
     why: str = ""
-    """the error of the first"""
+    """the error of the first such call"""
     count: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
 class ExtendVolumeRequest:
-    """Gives a volume the terms of a new grant, for its next checkpoints. The grant names the
-    namespace that the volume has been writing to, and need name no snapshot."""
+    """Gives a volume the terms of a new grant, for its next checkpoints. The grant names the namespace
+    that the volume has been writing to, and does not have to name a snapshot."""
     name: str = ""
     grant: str = ""
 
@@ -251,13 +254,13 @@ class GetAgentStatusResponse:
     resident_bytes: int = 0
     """the server's memory"""
     lacks: list[str] = field(default_factory=list)
-    """what this kernel cannot do, and what follows from that"""
+    """the features that this kernel lacks, and what follows from each"""
     problems: list[Problem] = field(default_factory=list)
 
 
 @dataclass(frozen=True, kw_only=True)
 class GetCallerRequest:
-    """Tells any caller who the node takes it for."""
+    """Tells any caller how the node has identified it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -286,7 +289,7 @@ class GetHoldResponse:
     """root first; only `id` and `transfer`, if it is unconfirmed"""
     renewal: Renewal | None = None
     unconfirmed: bool = False
-    """the answer rests on the proof, so the hold may have ended since"""
+    """the URLs were signed on the proof alone, so the hold may have ended"""
     shared_layers: int = 0
     """How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
     two layers do not count. It is a hint for merging, and may be too high or out of date."""
@@ -308,7 +311,8 @@ class GetLayerResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class GetNameRequest:
-    """It protects nothing. If a Pin then finds the snapshot gone, the name has moved: ask again."""
+    """Returns the snapshot that a name points to. It takes no hold. If a Pin then finds the snapshot
+    gone, the name has moved, so ask again."""
     name: str = ""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
@@ -359,7 +363,7 @@ class GetSnapshotRequest:
 class GetSnapshotResponse:
     snapshot: Snapshot | None = None
     chain: list[Layer] = field(default_factory=list)
-    """whole, from one consistent view; it protects nothing"""
+    """the whole chain, from one consistent view; reading it takes no hold"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -379,15 +383,15 @@ class GetTopologyResponse:
     leaders: list[str] = field(default_factory=list)
     """a URL for each shard, in order; empty while unknown"""
     now_unix_ms: int = 0
-    """the clock of the node that answered"""
+    """the time on the clock of the node that answered"""
     leader_of: dict[str, str] = field(default_factory=dict)
     """only in a brief reply, and only those that are known"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class HeartbeatRequest:
-    """Optional. A holder that has sent one is expected to go on, and becomes a suspect if it stops.
-    Only a suspect is ever given to the fence agent."""
+    """Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
+    a suspect if it stops. Only a suspect is ever given to the fence agent."""
     holder: str = ""
     problems: list[str] = field(default_factory=list)
     """the kinds of the present problems of the host's agent, such as "agent_disk_low" """
@@ -428,7 +432,7 @@ class Holder:
     """it has missed its heartbeats; it keeps its holds and is served as before"""
     suspect_since_unix_ms: int = 0
     not_fenced_because: str = ""
-    """what came of the fence agent's last turn"""
+    """the outcome of the fence agent's last attempt"""
     fenced_by: Actor | None = None
     """absent if the fence agent did it, or the cluster has no credentials"""
 
@@ -455,7 +459,7 @@ class LayerSpec:
     size: int = 0
     """of the stored bytes"""
     sha256: str = ""
-    """of the stored bytes, in hex; with parts, of their SHA-256s end to end"""
+    """the hash of the stored bytes, in hex; with parts, the hash of their concatenated SHA-256s"""
     part_size: int = 0
     """Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
     power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
@@ -477,8 +481,9 @@ class ListApiKeysResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class ListDenialsRequest:
-    """The calls that this node has denied, oldest first. Ask every node for the whole record.
-    A reply may stop early; ask again from just after its last time, until one is empty."""
+    """The calls that this node has denied, oldest first. Ask every node for the whole record. A reply
+    may be incomplete. Ask again, starting just after the time of its last entry, until a reply is
+    empty."""
     since_unix_ms: int = 0
 
 
@@ -489,7 +494,7 @@ class ListDenialsResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class ListHoldersRequest:
-    """How a rebooted host finds its earlier lives."""
+    """Lists holders. A rebooted host uses this to find the holders of its earlier boots."""
     host: str = ""
     """if it ends in a slash, all hosts that start with it, such as "web-17/cli" """
     page_size: int = 0
@@ -548,7 +553,7 @@ class ListNamespacesResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class ListRevokedRequest:
-    """What this node refuses now."""
+    """Lists the credentials that this node refuses at present."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -568,8 +573,9 @@ class ListSnapshotsRequest:
     with_missing: bool = False
     """also list the snapshots that are `missing`"""
     only_if_intact: bool = False
-    """For a caller that deletes all but the newest. The listing waits while a shard is settling, and is refused
-    while one has an alarm for a layer, since it could then show snapshots that cannot be restored."""
+    """Set this if you delete all but the newest snapshots. The listing waits while a shard is
+    recovering, and is refused while one has an alarm for a layer, since it could then show
+    snapshots that cannot be restored."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -613,9 +619,9 @@ class NoVm:
 
 @dataclass(frozen=True, kw_only=True)
 class OpenVolumeRequest:
-    """Makes a snapshot's files appear under the name. Their bytes are fetched as they are read.
-    If the name is open from a request with the same fields, the reply is that volume as it is
-    now. If it is open from another, the error is `already_exists`."""
+    """Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
+    request with the same fields has already opened the name, the reply is that volume as it is now.
+    If a different request has, the error is `already_exists`."""
     name: str = ""
     snapshot: str = ""
     """an ID or a name"""
@@ -649,7 +655,7 @@ class PackedChain:
     """each as its difference from the one before"""
     kind_names: list[str] = field(default_factory=list)
     kinds: list[int] = field(default_factory=list)
-    """places in kind_names"""
+    """indexes into kind_names"""
     sizes: list[int] = field(default_factory=list)
     sha256s: builtins.bytes = b""
     """32 bytes each"""
@@ -665,7 +671,7 @@ class PackedURLs:
     queries: list[str] = field(default_factory=list)
     """one for each prefix"""
     places: list[int] = field(default_factory=list)
-    """of each object's prefix and query"""
+    """for each object, the index of its prefix and query"""
     signatures: builtins.bytes = b""
     """32 bytes each"""
 
@@ -677,14 +683,15 @@ class PinRequest:
     snapshot: str | None = None
     layer: str | None = None
     presign: bool = False
-    """send URLs and a renewal too; it is not part of the request's identity"""
+    """asks for URLs and a renewal too; a retry with the same token may change it"""
     pack_urls: bool = False
-    """likewise; the node may send packed_urls in place of each layer's transfer"""
+    """lets the node send packed_urls in place of each layer's transfer; a retry may change it"""
     packed: bool = False
-    """likewise; unless it sends transfers, the node may send packed_chain in place of chain"""
+    """lets the node send packed_chain in place of chain, unless it sends transfers; a retry may
+    change it"""
     grant: str = ""
-    """A host needs a grant, or cites holds; see docs/how-to/grants.md. Neither is part of the request's
-    identity, and a retry needs neither. A grant names this request's token and snapshot."""
+    """A host needs a grant, or cites holds; see docs/how-to/grants.md. A retry with the same token
+    may leave out both. A grant names this request's token and snapshot."""
     cited_holds: list[str] = field(default_factory=list)
     """Up to three live holds of the caller's, which together have the layers that the request names.
     A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot."""
@@ -692,7 +699,7 @@ class PinRequest:
     """set by nodes"""
     encryption_key: builtins.bytes = b""
     """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
-    as its head. It is not part of the request's identity."""
+    as its head. It is not compared when the token is retried."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -705,7 +712,7 @@ class PinResponse:
     packed_urls: PackedURLs | None = None
     packed_chain: PackedChain | None = None
     encryption_key: builtins.bytes = b""
-    """of the last layer, if that is encrypted; it opens the whole chain"""
+    """the key of the last layer, if that is encrypted; it decrypts the whole chain"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -771,8 +778,8 @@ class PublishRequest:
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     follows: str = ""
-    """A snapshot is always younger than those of its ancestors. This names one more snapshot
-    to be younger than, or a layer whose snapshots to be younger than. They may be deleted.
+    """A new snapshot is always dated after the snapshots of its ancestors. This field names one more
+    snapshot, or a layer with snapshots, that it must be dated after. Those may already be deleted.
     Set it when a checkpoint does not descend from the one before, as after a merge."""
     copy_of: str = ""
     """The ID of a snapshot that has the same content, namespace and labels. The new one keeps
@@ -805,7 +812,7 @@ class Quota:
     A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
     deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact."""
     bytes: int | None = None
-    """on stored_bytes and open_upload_bytes together"""
+    """limits stored_bytes and open_upload_bytes together"""
     snapshots: int | None = None
     """only for a namespace"""
     names: int | None = None
@@ -824,13 +831,13 @@ class QuotaScope:
     namespace_default: bool | None = None
     """for each namespace that has no such limit of its own"""
     host_default: bool | None = None
-    """likewise for each host"""
+    """the default for each host that has no such limit of its own"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class RegisterHostRequest:
-    """A holder is one life of one host. The same host and boot_id give the same holder, so an
-    agent that restarts keeps its holds. A new boot_id gives a new holder and fences nobody."""
+    """A holder is one boot of one host. The same host and boot_id give the same holder, so an agent
+    that restarts keeps its holds. A new boot_id gives a new holder and fences nobody."""
     host: str = ""
     boot_id: str = ""
 
@@ -855,7 +862,7 @@ class ReleaseResponse:
 class Renewal:
     """When and how to get the next URLs for a hold, with GetHold."""
     after_ms: int = 0
-    """long before these URLs expire"""
+    """when to renew, which is long before these URLs expire"""
     proof: builtins.bytes = b""
     """signed evidence of the hold; keep it as secret as the URLs"""
 
@@ -877,8 +884,9 @@ class RetentionRule:
 
 @dataclass(frozen=True, kw_only=True)
 class RevokeRequest:
-    """Idempotent, and for ever. After the reply this node refuses the credential, and every other
-    does once it has next listed the bucket. It fences nobody, and releases no hold."""
+    """Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
+    the credential, and every other node does once it has next listed the revocations in the bucket.
+    It fences nobody, and releases no hold."""
     credential: str = ""
     """The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
     "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token."""
@@ -978,9 +986,9 @@ class Snapshot:
     created_unix_ms: int = 0
     """decided by the catalog; see `follows` and `copy_of` in PublishRequest"""
     size: int = 0
-    """of the whole chain, shared layers too; only in a listing with `sizes`"""
+    """the size of the whole chain, including shared layers; only in a listing with `sizes`"""
     depth: int = 0
-    """the number of layers, likewise"""
+    """the number of layers; only in a listing with `sizes`"""
     missing: bool = False
     """a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned"""
     expires_unix_ms: int = 0
@@ -997,7 +1005,7 @@ class Terms:
     key: str = ""
     """the ID of the API key that signed the grant"""
     token: str = ""
-    """the grant's"""
+    """the grant's token"""
     snapshot: str = ""
     """the one that the grant named, if any"""
     namespace: str = ""
@@ -1007,7 +1015,7 @@ class Terms:
     host_labels: list[str] = field(default_factory=list)
     """the names of further labels, whose values the host may choose"""
     deadline_unix_ms: int = 0
-    """for writing"""
+    """the time after which the host may no longer write"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1023,8 +1031,8 @@ class Transfer:
 class Usage:
     """What a namespace or a host uses. Shards report it every second, so it can be that much behind."""
     stored_bytes: int = 0
-    """The layers that the namespace added, from their sealing until their deletion from the
-    bucket, even while only other namespaces' snapshots keep them."""
+    """The size of the layers that the namespace added, from their sealing until their deletion from
+    the bucket, even while only other namespaces' snapshots keep them."""
     snapshots: int = 0
     names: int = 0
     """"team/app:1" belongs to "team", and a name with no slash to "default" """
@@ -1033,7 +1041,7 @@ class Usage:
     open_upload_bytes: int = 0
     """their declared sizes"""
     holders: int = 0
-    """of a host; a fenced one counts for one more hour"""
+    """the holders of a host; a fenced one counts for one more hour"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1061,4 +1069,4 @@ class Volume:
     error: str = ""
     """why it cannot be used, if it cannot"""
     terms: Terms | None = None
-    """under which it is checkpointed, if it has a grant"""
+    """the terms under which it is checkpointed, if it has a grant"""
