@@ -45,8 +45,8 @@ with their hold. Publish or seal the last one, and then release the hold.`,
 		}
 		return addLayers(ctx, r, namespace, parent, sources)
 	})
-	r.asHolder(cmd)
-	r.showsAuthority(cmd)
+	r.addHolderFlag(cmd)
+	r.addGrantFlags(cmd)
 	cmd.Flags().StringVar(&parent, "parent", "", "the `LAYER` to build on; none starts a new chain")
 	cmd.Flags().StringVar(&namespace, "namespace", "", `which pays for the layers (default "default")`)
 	root.AddCommand(cmd)
@@ -80,7 +80,7 @@ func addLayers(ctx context.Context, r *remote, namespace, parent string, sources
 	resp := &api.AddLayersResponse{Hold: &api.Hold{Id: draft.ID(), Holder: r.holder, Layer: draft.Head(), Token: draft.Request().Token}}
 	for _, l := range draft.Layers() {
 		l = proto.CloneOf(l)
-		l.Transfer = nil // it has been used
+		l.Transfer = nil // the upload URL has been used
 		resp.Layers = append(resp.Layers, l)
 	}
 	r.row("hold " + draft.ID())

@@ -63,8 +63,8 @@ func init() {
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
-	mayStoreInTheClear(agentCommand, &f.NoEncryption)
-	f.cluster.namesCluster(agentCommand)
+	addNoEncryptionFlag(agentCommand, &f.NoEncryption)
+	f.cluster.addClusterFlags(agentCommand)
 	cobra.CheckErr(agentCommand.MarkFlagRequired("mount"))
 	cobra.CheckErr(agentCommand.MarkFlagRequired("state"))
 	agentCommand.RunE = f.run
@@ -78,7 +78,7 @@ func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
 		return fmt.Errorf("%w: %w", ErrUsage, err)
 	}
 	if isServer {
-		// A terminal sends these to both processes, and it is for the supervisor to act on them.
+		// A terminal sends these to both processes, and only the supervisor should act on them.
 		signal.Ignore(syscall.SIGINT, syscall.SIGHUP)
 		return agent.Serve(cmd.Context(), inherited, f.Options)
 	}

@@ -16,7 +16,7 @@ func init() {
 		Example: `  tidemark agent status --agent /var/lib/tidemark-agent/agent.sock`,
 		Args:    cobra.NoArgs,
 	}
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, _ []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, _ []string) error {
 		status, err := a.GetAgentStatus(ctx, &api.GetAgentStatusRequest{})
 		if err != nil {
 			return err

@@ -44,7 +44,7 @@ in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 	flags.BoolVar(&key.Admin, "admin", false, "let it do all that an admin may")
 	flags.BoolVar(&key.Metrics, "metrics", false, "show it the metrics of every namespace, as Prometheus needs")
 	valid := flags.Duration("valid", 365*24*time.Hour, "how long it works")
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if *valid <= 0 {
 			return fmt.Errorf("%w: --valid must be more than 0", ErrUsage)
 		}
@@ -68,7 +68,7 @@ func apiKeyList() *cobra.Command {
 		Example: "  tidemark api-key list",
 		Args:    cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("KEY", "NAME", "READ", "WRITE", "EXPIRES", "NOTES")
 		req := &api.ListApiKeysRequest{}
 		for {

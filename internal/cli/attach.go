@@ -33,13 +33,14 @@ type attachment struct {
 	cacheMiB       uint32
 	giveUpAfter    time.Duration
 
-	// served is saved once the address is this run's, and listening says that it has been.
+	// served describes what this run serves at its address. It is saved once the run is listening
+	// there, and then listening is set.
 	served    served
 	listening bool
 
-	// users counts the clients that are connected. It stands still once attach is stopping.
+	// users counts the clients that are connected. It is no longer updated once attach is stopping.
 	users atomic.Int64
-	// awaited is set while the VM of an earlier run has yet to read again.
+	// awaited is set from when we take over an earlier run's hold until that run's VM reads again.
 	awaited atomic.Bool
 }
 
@@ -70,12 +71,12 @@ only you can enter.`,
   qemu-img create -f qcow2 -F raw -b 'nbd+unix:///disk?socket=/run/vm1/nbd' overlay.qcow2`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	a.remote = newRemote(cmd, briefly, func(ctx context.Context, _ *remote, args []string) error {
+	a.remote = newRemote(cmd, shortTimeout, func(ctx context.Context, _ *remote, args []string) error {
 		// The heap is mostly the cache, which Go's default would let double.
 		debug.SetGCPercent(25)
 		return a.run(ctx, cmd.Context(), args[0], args[1:])
 	})
-	a.holdsWhileRunning(cmd)
+	a.addOwnHolderFlag(cmd)
 	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
 	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
 	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", 256, "how much of what was read to keep in memory")
@@ -101,7 +102,7 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	}
 	a.served, err = a.checkServed(starting, target, hold.ID(), hold.Head())
 	if err != nil && a.awaited.Load() {
-		return err // the hold is an earlier run's
+		return err // the hold is from an earlier run, so keep it
 	}
 	if err != nil {
 		return errors.Join(err, hold.Release(starting))
@@ -116,10 +117,10 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 		return err
 	}
 	hold = source.last()
-	signal.Stop(interrupts) // which waits for a signal that is being delivered
+	signal.Stop(interrupts) // this waits for any signal that is being delivered
 	inUse := a.users.Load() > 0 || a.awaited.Load()
 	vmMayLive := inUse && len(interrupts) == 0
-	lost := errors.Is(err, client.ErrReleased) // which a VM's read has just found out
+	lost := errors.Is(err, client.ErrReleased) // a read has found that the hold has ended
 	if a.listening && !vmMayLive && !lost {
 		a.served.forget()
 	}
@@ -127,13 +128,13 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 		fmt.Fprintf(os.Stderr, "tidemark: hold %s stays, because a VM may be using it; attach again, or end it with tidemark release\n", hold.ID())
 		return err
 	}
-	// Not under Ctrl-C's context, so that the release can outlast a failover.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(serving), briefly)
+	// Do not use the context that Ctrl-C cancels, so that the release can outlast a failover.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(serving), shortTimeout)
 	defer cancel()
 	return errors.Join(err, hold.Release(ctx))
 }
 
-// serve returns when ctx ends, or the hold turns out to have.
+// serve serves the files until ctx ends, or until a read finds that the hold has ended.
 func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []string) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -178,7 +179,7 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 	return err
 }
 
-// bind also returns the URI of the exports, but for their names.
+// bind starts to listen. It also returns the URI of the exports, without an export's name.
 func (a *attachment) bind() (net.Listener, url.URL, error) {
 	if a.listen != "" {
 		listener, err := net.Listen("tcp", a.listen)

@@ -28,7 +28,8 @@ func parseOwner(owner string) (target, address string) {
 	return target, address
 }
 
-// address is empty if attach makes up a new one, to which no VM can return.
+// address returns the address at which attach will listen. It is empty if attach picks a new one,
+// to which no earlier VM can reconnect.
 func (a *attachment) address() (string, error) {
 	if a.socket != "" {
 		return filepath.Abs(a.socket)
@@ -39,8 +40,8 @@ func (a *attachment) address() (string, error) {
 	return a.listen, nil
 }
 
-// hold prefers the hold that a dead run served at the same address. A name may
-// have moved since, and the VM must get the same bytes as before.
+// hold returns the hold to serve from. It prefers the hold that a dead run served at the same
+// address, because a name may have moved since, and the VM must get the same bytes as before.
 func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, error) {
 	if isHold(target) {
 		return a.OpenHold(ctx, target)
@@ -92,9 +93,9 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 	}
 	var foreign *client.Kept
 	for _, path := range paths {
-		journal, err := a.openPatiently(ctx, path)
+		journal, err := a.openWithRetry(ctx, path)
 		if errors.Is(err, client.ErrJournalInUse) {
-			continue // its run lives, as listening will show
+			continue // that run is alive, so our own attempt to listen will fail
 		}
 		if err != nil {
 			return nil, err
@@ -113,8 +114,9 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 	return foreign, nil
 }
 
-// openPatiently outwaits a run that is exiting, or a command that only looks at the journal.
-func (a *attachment) openPatiently(ctx context.Context, path string) (*client.Journal, error) {
+// openWithRetry opens a journal. If it is locked, it retries for a moment, in case the lock belongs
+// to a run that is exiting or to a command that only looks at the journal.
+func (a *attachment) openWithRetry(ctx context.Context, path string) (*client.Journal, error) {
 	deadline := time.Now().Add(2 * time.Second)
 	for {
 		journal, err := a.OpenJournal(ctx, path)
@@ -155,7 +157,8 @@ func holdOf(kept []client.Kept, target string) *client.Kept {
 // lost the hold, as the runbook for a forced start asks of every host. A hold
 // that somebody has released or fenced stays ended.
 type lastingHold struct {
-	// serving bounds pinning, because a pin that one read gave up on would be released.
+	// serving is the context for pinning again. A read's own context would not do, because if that
+	// read gave up, the new hold would be released.
 	serving context.Context
 	current atomic.Pointer[client.Hold]
 	pinning sync.Mutex

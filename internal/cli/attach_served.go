@@ -33,8 +33,8 @@ type served struct {
 	path string // empty if no VM can return to the address
 }
 
-// checkServed refuses a hold if a VM may have got other bytes for the same target at this
-// address. Otherwise it returns what to save once this run is listening.
+// checkServed returns an error if a VM that may still be running was served different bytes for the
+// same target at this address. Otherwise it returns the record to save once this run is listening.
 func (a *attachment) checkServed(ctx context.Context, target, hold, head string) (served, error) {
 	address, err := a.address()
 	if err != nil || address == "" || isHold(target) {
@@ -79,17 +79,17 @@ func (s served) save() error {
 	if s.path == "" {
 		return nil
 	}
-	text, _ := json.Marshal(s) // it has only strings
+	text, _ := json.Marshal(s) // this cannot fail for these field types
 	return dirs.WriteFile(s.path, text)
 }
 
-// forget is for an address whose VM is gone.
+// forget removes the file, once the VM at its address is gone.
 func (s served) forget() {
 	_ = os.Remove(s.path) // if it stays, a later attach is refused and says what to do
 }
 
-// forgetServed takes the release of holds as the user's word that their VMs are gone.
-// After an error the files stay, which loses nothing.
+// forgetServed removes the files of the given holds. A user who releases a hold is taken to say
+// that its VM is gone. After an error the files stay, which is safe.
 func (r *remote) forgetServed(ctx context.Context, holds []string) {
 	dir, err := r.journalDir(ctx)
 	if err != nil {

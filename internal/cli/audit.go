@@ -100,7 +100,7 @@ func (r *remote) printDenials(ctx context.Context, from int64) error {
 }
 
 func (r *remote) denialsOf(ctx context.Context, node string, from int64) (denials []*api.Denial, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, briefly)
+	ctx, cancel := context.WithTimeout(ctx, shortTimeout)
 	defer cancel()
 	for {
 		page, err := api.NewAccessServiceClient(r.http, node).ListDenials(ctx, &api.ListDenialsRequest{SinceUnixMs: from})
@@ -112,7 +112,8 @@ func (r *remote) denialsOf(ctx context.Context, node string, from int64) (denial
 	}
 }
 
-// printDeletions stops at the present, which a busy shard would never let it pass.
+// printDeletions prints a shard's deletions up to the time of the call. Without that limit, it
+// would never finish on a busy shard.
 func (r *remote) printDeletions(ctx context.Context, req *api.ListDeletionsRequest) error {
 	for until := time.Now().UnixMilli(); ; {
 		page, err := r.Raw().ListDeletions(ctx, req)

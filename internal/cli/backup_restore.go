@@ -43,7 +43,7 @@ takes 12 seconds to make sure.`,
 	}
 	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off; its nodes will exit, and all that they did since the backup is lost")
 	asker := &remote{}
-	asker.asksFirst(cmd)
+	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
 		if err := layers.Check(ctx); err != nil {
 			return err

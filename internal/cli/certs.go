@@ -78,10 +78,11 @@ nobody: a host's holds stay until it releases them with a new credential, or is 
 A node that cannot be reached learns of it from the bucket, within seconds of its return.`)
 }
 
-// revokeCommand serves for certificates, API keys and grants, which are all on one list.
+// revokeCommand returns the command that revokes certificates, API keys or grants. All three are on
+// one list.
 func revokeCommand(short, example, long string) *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke ID", Short: short, Long: long, Example: "  tidemark " + example, Args: cobra.ExactArgs(1)}
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		nodes, err := r.accessNodes(ctx)
 		if err != nil {
 			return err
@@ -93,13 +94,13 @@ func revokeCommand(short, example, long string) *cobra.Command {
 			return r.revoke(ctx, nodes, args[0])
 		})
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	cmd.Flags().Lookup("json").Hidden = true
 	return cmd
 }
 
-// revoke tells every node, so that those in reach refuse the credential at
-// once. It is enough that one has put it into the bucket.
+// revoke tells every node, so that those that can be reached refuse the credential at once. It is
+// enough that one has put it into the bucket.
 func (r *remote) revoke(ctx context.Context, nodes []string, id string) (err error) {
 	for {
 		done := false

@@ -80,7 +80,8 @@ func examineStore(ctx context.Context, s config.Store) []store.Finding {
 	defer cancel()
 	hosts := s
 	hosts.SessionToken = ""
-	hosts.AccessKey, hosts.SecretKey = os.Getenv("TIDEMARK_HOST_ACCESS_KEY"), os.Getenv("TIDEMARK_HOST_SECRET_KEY")
+	hosts.AccessKey = os.Getenv("TIDEMARK_HOST_ACCESS_KEY")
+	hosts.SecretKey = os.Getenv("TIDEMARK_HOST_SECRET_KEY")
 	if hosts.AccessKey == "" {
 		return store.Examine(ctx, s, nil)
 	}

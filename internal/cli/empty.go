@@ -12,9 +12,9 @@ import (
 // mayBeEmpty annotates a flag for which the empty string has a meaning of its own.
 const mayBeEmpty = "may-be-empty"
 
-// refuseEmpty refuses what a shell makes of a variable that is not set. Taken as
-// "not given", it would publish without a parent, prune the default namespace, or
-// act on another cluster.
+// refuseEmpty refuses empty arguments and flag values, which is what a shell makes of a variable
+// that is not set. If they counted as "not given", a script could publish without a parent, prune
+// the default namespace, or act on another cluster.
 func refuseEmpty(cmd *cobra.Command, args []string) error {
 	const hint = "is a shell variable not set?"
 	if i := slices.Index(args, ""); i >= 0 {

@@ -54,7 +54,7 @@ func applyEnvironment(cmd *cobra.Command) error {
 	cmd.Flags().Visit(func(flag *pflag.Flag) { given = append(given, flag.Name) })
 	var errs []error
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-		// An answer to a question must not be given in advance of every question.
+		// The environment cannot set --yes, because that would confirm every question in advance.
 		if flag.Changed || flag.Name == "yes" || flag.Name == "help" || excludedBy(flag, given) {
 			return
 		}

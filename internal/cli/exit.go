@@ -39,7 +39,8 @@ var exitCodes = []struct {
 	{7, "no answer in time; it may or may not have taken effect", []error{api.Unavailable, api.Overloaded}},
 }
 
-// commandRan tells cobra's own errors, which are all about usage, from a command's.
+// commandRan is set once a command starts to run. Any error before that comes from cobra, and is a
+// usage error.
 var commandRan bool
 
 func init() {

@@ -22,7 +22,7 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
   tidemark fence $HOLDER --reason "powered off through its BMC"`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		holds := 0
 		for _, err := range r.Host(args[0]).Holds(ctx) {
 			if errors.Is(err, api.HolderFenced) {
@@ -41,7 +41,7 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 			return r.object(&api.FenceHostResponse{}, map[string]any{"holder": args[0]})
 		})
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	cmd.Flags().StringVar(&reason, "reason", "", "how you know that it is dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
 	root.AddCommand(cmd)

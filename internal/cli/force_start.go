@@ -32,7 +32,7 @@ they are off, and that no other cluster uses the bucket.`,
 		Args: cobra.NoArgs,
 	}
 	only := cmd.Flags().IntSlice("shard", nil, "start only this shard; repeat it to name more (default all that wait)")
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		wanted := func(shard ids.Shard) bool { return len(*only) == 0 || slices.Contains(*only, int(shard)) }
 		forced, err := r.forceStalled(ctx, cmd, wanted)
 		if err != nil {
@@ -47,7 +47,7 @@ they are off, and that no other cluster uses the bucket.`,
 		}
 		return err
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	cmd.Flags().Lookup("json").Hidden = true
 	root.AddCommand(cmd)
 }

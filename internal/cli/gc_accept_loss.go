@@ -60,7 +60,7 @@ them all, and then this. It shows what was found, and gives up only that.`,
 			return recoverIfNeeded(ctx, cmd, r)
 		})
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	gcGroup.AddCommand(cmd)
 }
 

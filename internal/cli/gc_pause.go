@@ -18,7 +18,7 @@ deletions that was already under way may still land. All other work goes on.`,
 		Example: `  tidemark gc pause --reason "restoring the bucket from its backup"`,
 		Args:    cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("SHARD", "COLLECTOR")
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.PauseCollectorResponse, error) {
 			return r.Raw().PauseCollector(ctx, &api.PauseCollectorRequest{Shard: shard, Reason: reason})

@@ -29,7 +29,7 @@ which only means to end its own pause cannot end the alarm's.`,
 	}
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		resume := func(ctx context.Context) error {
 			r.heading("SHARD", "COLLECTOR")
 			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
@@ -42,6 +42,6 @@ which only means to end its own pause cannot end the alarm's.`,
 		}
 		return resume(ctx)
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	gcGroup.AddCommand(cmd)
 }

@@ -17,7 +17,7 @@ func init() {
   tidemark gc status --json | jq -s 'map(.deletedBytes | tonumber) | add'`,
 		Args: cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("SHARD", "LAYERS", "SIZE", "SNAPSHOTS", "HOLDS", "PROPOSED", "CONDEMNED", "OLDEST", "RECLAIMED", "MARKS", "COLLECTOR")
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
 			return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})

@@ -83,18 +83,19 @@ func grantShow() *cobra.Command {
 	}
 }
 
-// showsAuthority gives cmd the flags with which a host or a user shows its right to a chain.
-func (r *remote) showsAuthority(cmd *cobra.Command) {
+// addGrantFlags gives cmd the flags with which a host or a user shows its right to a chain.
+func (r *remote) addGrantFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.grant, "grant", "", "the `GRANT` from a scheduler, where hosts need one")
-	citesHolds(cmd, &r.cited)
+	addCiteFlag(cmd, &r.cited)
 	cmd.MarkFlagsMutuallyExclusive("grant", "cite")
 }
 
-func citesHolds(cmd *cobra.Command, holds *[]string) {
+func addCiteFlag(cmd *cobra.Command, holds *[]string) {
 	cmd.Flags().StringSliceVar(holds, "cite", nil, "a live `HOLD` of yours on the chain, which hosts and users must name")
 }
 
-// refuseUsedGrant keeps this run from taking another's hold for its own, and ending it.
+// refuseUsedGrant returns an error if another run on this machine has used the grant. This run
+// would otherwise get that run's hold, and release it.
 func (r *remote) refuseUsedGrant(dir string) error {
 	if r.grant == "" {
 		return nil

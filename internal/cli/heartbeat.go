@@ -22,6 +22,6 @@ with 4 if the holder is fenced, and the host should then stop its VMs.`,
 		}
 		return nil
 	})
-	r.asHolder(cmd)
+	r.addHolderFlag(cmd)
 	root.AddCommand(cmd)
 }

@@ -24,7 +24,7 @@ A HOST includes its parts, such as HOST/cli, which has the holds of its commands
   tidemark holders web-17 --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		r.heading("HOLDER", "HOST", "BOOT ID", "STATE", "DETAILS")
 		for h, err := range r.MachineHolders(ctx, strings.Join(args, "")) {
 			if err == nil && (h.Suspect || !suspects) {

@@ -15,12 +15,12 @@ func init() {
 		Example: `  tidemark holds --holder $HOLDER`,
 		Args:    cobra.NoArgs,
 	}
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("HOLD", "LAYER", "TOKEN")
 		return printAll(&r.printer, r.host().Holds(ctx), func(h *api.Hold) []any {
 			return []any{h.Id, h.Layer, h.Token}
 		})
 	})
-	r.asHolder(cmd)
+	r.addHolderFlag(cmd)
 	root.AddCommand(cmd)
 }

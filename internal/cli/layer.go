@@ -16,7 +16,7 @@ func init() {
 		Example: `  tidemark layer $LAYER --json | jq -r .layer.state`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		resp, err := r.Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: args[0], CitedHolds: cited})
 		if err != nil {
 			return err
@@ -24,6 +24,6 @@ func init() {
 		r.layers(resp.Layer)
 		return r.object(resp, nil)
 	})
-	citesHolds(cmd, &cited)
+	addCiteFlag(cmd, &cited)
 	root.AddCommand(cmd)
 }

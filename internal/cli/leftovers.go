@@ -22,7 +22,7 @@ one that it was cloned from, end it with tidemark release.`,
   tidemark leftovers --json | jq -r 'select(.address == "/run/vm1/nbd").id' | xargs tidemark release`,
 		Args: cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		dir, err := r.journalDir(ctx)
 		if err != nil {
 			return err

@@ -39,8 +39,8 @@ func changeName(cmd *cobra.Command) func(ctx context.Context, r *remote, name, s
 	}
 }
 
-// namesOf returns the names of one snapshot, or of all if it is empty, by snapshot.
-// For a user, all means those that they may list.
+// namesOf returns the names of one snapshot, or of all if it is empty, keyed by snapshot ID. For a
+// user, all means those that they may list.
 func (r *remote) namesOf(ctx context.Context, snapshot string) (map[string][]string, error) {
 	names := map[string][]string{}
 	prefixes := []string{""}

@@ -17,7 +17,7 @@ func init() {
   tidemark name list python: --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		r.heading("NAME", "SNAPSHOT")
 		return printAll(&r.printer, r.Names(ctx, strings.Join(args, ""), ""), func(n *api.Name) []any {
 			return []any{n.Name, n.Snapshot}

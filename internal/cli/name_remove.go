@@ -14,7 +14,7 @@ func init() {
 		Args:    cobra.ExactArgs(1),
 	}
 	change := changeName(cmd)
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		return change(ctx, r, args[0], "")
 	})
 	nameGroup.AddCommand(cmd)

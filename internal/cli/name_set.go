@@ -17,7 +17,7 @@ too. A snapshot cannot be deleted while it has one.`,
 		Args: cobra.ExactArgs(2),
 	}
 	change := changeName(cmd)
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		snapshot, err := r.Resolve(ctx, args[1])
 		if err != nil {
 			return err

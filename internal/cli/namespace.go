@@ -23,7 +23,7 @@ they are deleted from the bucket. The figures can be a second behind.`,
   tidemark namespace list team- --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	newRemote(list, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(list, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		var prefix string
 		if len(args) > 0 {
 			prefix = args[0]
@@ -39,7 +39,7 @@ they are deleted from the bucket. The figures can be a second behind.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	fresh := get.Flags().Bool("fresh", false, "have every shard report first; only for admins")
-	newRemote(get, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(get, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		resp, err := r.Raw().GetNamespace(ctx, &api.GetNamespaceRequest{Namespace: args[0], Fresh: *fresh})
 		if err != nil {
 			return err

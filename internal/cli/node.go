@@ -15,7 +15,8 @@ import (
 func init() {
 	group := commandGroup("node", "Take nodes out of service, and put them back")
 	add := func(duty api.Duty, done string, cmd *cobra.Command) {
-		cmd.Args, cmd.Example = cobra.ExactArgs(1), "  tidemark node "+cmd.Name()+" http://catalog-1:7401"
+		cmd.Args = cobra.ExactArgs(1)
+		cmd.Example = "  tidemark node " + cmd.Name() + " http://catalog-1:7401"
 		newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) error {
 			reply, err := setDuty(ctx, cmd, r, &api.SetNodeDutyRequest{Node: args[0], Duty: duty})
 			if err != nil {
@@ -49,7 +50,7 @@ removed too. It stays in every node's founders, so give later nodes a join list.
 // depend on the one node that heard it first.
 func setDuty(ctx context.Context, cmd *cobra.Command, r *remote, order *api.SetNodeDutyRequest) (*api.SetNodeDutyResponse, error) {
 	for told := []uint32(nil); ; {
-		call, cancel := context.WithTimeout(ctx, briefly)
+		call, cancel := context.WithTimeout(ctx, shortTimeout)
 		reply, err := r.Raw().SetNodeDuty(call, order)
 		cancel()
 		if err != nil || len(reply.Shards) == 0 || order.Duty == api.Duty_DUTY_IN_SERVICE {

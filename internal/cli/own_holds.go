@@ -21,21 +21,21 @@ import (
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
-// A run's holds are its own until it releases them, or hands them over to the
-// user. Each run has a journal of them, and keeps it locked. So a journal that
-// can be locked, and is not a copy, is that of a run which died. Its holds can be
-// released, except those that have an owner: a VM, which may live on.
+// A run's holds are its own until it releases them, or hands them over to the user. Each run has a
+// journal of them, and keeps it locked. So if a journal can be locked and is not a copy, its run
+// has died. Its holds can then be released, except those that have an owner. An owner is a VM,
+// which may still be running.
 
-// tidyingTime bounds how long a run works for the dead ones.
-const tidyingTime = 5 * time.Second
+// cleanupTimeout limits how long a run spends on releasing the holds of dead runs.
+const cleanupTimeout = 5 * time.Second
 
-// registeringTime is how long a run waits for shard 0 if it remembers its holder.
-const registeringTime = 2 * time.Second
+// registerTimeout is how long a run waits for shard 0 if it remembers its holder.
+const registerTimeout = 2 * time.Second
 
-// holdsWhileRunning gives cmd the flag that r.ownHost needs.
-func (r *remote) holdsWhileRunning(cmd *cobra.Command) {
+// addOwnHolderFlag gives cmd the flags that r.ownHost needs.
+func (r *remote) addOwnHolderFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.holder, "holder", "", "take holds as this `ID` (default $TIDEMARK_HOLDER, or one for this machine's command line)")
-	r.showsAuthority(cmd)
+	r.addGrantFlags(cmd)
 }
 
 // ownHost returns a registered Host whose holds a later run releases if this
@@ -47,7 +47,7 @@ func (r *remote) ownHost(ctx context.Context) (*client.Host, error) {
 // ownHostFor is ownHost for the holds of an owner, which no later run releases.
 func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, error) {
 	// A command with no time limit must still say when it cannot reach the cluster.
-	reach, cancel := context.WithTimeout(ctx, max(r.timeout, briefly))
+	reach, cancel := context.WithTimeout(ctx, max(r.timeout, shortTimeout))
 	defer cancel()
 	dir, err := r.journalDir(reach)
 	if err != nil {
@@ -68,7 +68,8 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	}
 	host = host.Citing(r.cited...).WithGrant(r.grant)
 	for {
-		// Another run may take a new journal for a dead one's before it is locked.
+		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
+		// and lock it before we do.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, rand.Text()+".journal"))
 		if !errors.Is(err, client.ErrJournalInUse) {
 			return host.Journalled(r.journal, owner), err
@@ -84,7 +85,8 @@ func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, err
 	if err != nil {
 		return nil, err
 	}
-	// Without a boot ID all boots share a holder, which the journals can bear.
+	// Without a boot ID all boots share a holder. That is safe, because the journals decide which
+	// holds to release.
 	boot := cmp.Or(kvfile.BootID(), "unknown")
 	life := name + " " + boot + " "
 	path := dir + ".holder"
@@ -92,7 +94,7 @@ func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, err
 	remembered, known := strings.CutPrefix(string(text), life)
 	if known {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, registeringTime)
+		ctx, cancel = context.WithTimeout(ctx, registerTimeout)
 		defer cancel()
 	}
 	host, err := r.Register(ctx, name+"/cli", boot)
@@ -108,8 +110,8 @@ func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, err
 	return host, nil
 }
 
-// journalDir is one for each machine, because a home directory may be shared
-// by machines that do not see each other's locks.
+// journalDir returns the directory of this machine's journals. Each machine has its own, because a
+// home directory may be shared by machines that do not see each other's locks.
 func (r *remote) journalDir(ctx context.Context) (string, error) {
 	machine, err := os.Hostname()
 	if err != nil {
@@ -134,8 +136,8 @@ func (r *remote) journalDir(ctx context.Context) (string, error) {
 	return dir, nil
 }
 
-// journalsIn lists the journals that have a hold whose owner matches. The empty
-// owner matches those that have no owner's hold at all.
+// journalsIn lists the journals whose owner matches. A journal in which no hold has an owner is
+// matched as the empty owner.
 func journalsIn(dir string, matches func(owner string) bool) ([]string, error) {
 	files, failed := os.ReadDir(dir)
 	var paths []string
@@ -157,8 +159,8 @@ func journalsIn(dir string, matches func(owner string) bool) ([]string, error) {
 	return paths, failed
 }
 
-// recoverJournal returns the holds that a dead run's running owners have, and
-// releases its others. A run that lives has none.
+// recoverJournal returns the holds in a dead run's journal whose owners are still running, and
+// releases the others. It returns nothing if the run is alive.
 func (r *remote) recoverJournal(ctx context.Context, path string, running func(owner string) bool) ([]client.Kept, error) {
 	journal, err := r.OpenJournal(ctx, path)
 	if errors.Is(err, client.ErrJournalInUse) {
@@ -174,10 +176,10 @@ func (r *remote) recoverJournal(ctx context.Context, path string, running func(o
 
 func isVM(owner string) bool { return owner != "" }
 
-// releaseLeftovers does not even lock the journal of a VM, which a restarted
-// attach may want at this moment.
+// releaseLeftovers releases the holds of dead runs. It does not even lock the journal of a VM,
+// because a restarted attach may want it at this moment.
 func (r *remote) releaseLeftovers(ctx context.Context, dir string) error {
-	ctx, cancel := context.WithTimeout(ctx, tidyingTime)
+	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
 	paths, failed := journalsIn(dir, func(owner string) bool { return !isVM(owner) })
 	for _, path := range paths {

@@ -21,7 +21,7 @@ The hold outlives this command and never expires; end it with tidemark release.`
   tidemark pin $SNAPSHOT --presign --json | jq -r '.chain[].transfer.url'`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		hold, err := r.pin(ctx, args[0])
 		if err != nil {
 			return err
@@ -45,8 +45,8 @@ The hold outlives this command and never expires; end it with tidemark release.`
 		}
 		return r.object(resp, nil)
 	})
-	r.asHolder(cmd)
-	r.showsAuthority(cmd)
+	r.addHolderFlag(cmd)
+	r.addGrantFlags(cmd)
 	cmd.Flags().BoolVar(&presign, "presign", false, "also print a URL for each layer, valid for up to an hour, and with --json the chain's key")
 	root.AddCommand(cmd)
 }

@@ -30,6 +30,6 @@ func progressBars() (progress files.Progress, erase func()) {
 			progressbar.OptionSetWidth(20), progressbar.OptionThrottle(100*time.Millisecond),
 			progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
 		last = bar
-		return func(n int64) { _ = bar.Add64(n) } // retries can pass the total
+		return func(n int64) { _ = bar.Add64(n) } // retries can exceed the total
 	}, erase
 }

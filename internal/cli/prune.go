@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
-// A pruning is a rule for which snapshots go, and then the ones that do.
+// A pruning is one run of prune: its rule, and the snapshots that the rule selects.
 type pruning struct {
 	query     *client.Query
 	olderThan age
@@ -30,7 +30,7 @@ type pruning struct {
 
 	names   map[string][]string // by snapshot
 	matched int
-	spared  int // for their names
+	spared  int // how many are kept because they have names
 	doomed  []*api.Snapshot
 }
 
@@ -51,7 +51,7 @@ that it keeps might be broken.`,
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
 	}
-	p := &pruning{query: selectsSnapshots(cmd)}
+	p := &pruning{query: addQueryFlags(cmd)}
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
 		if cmd.Flags().Changed("older-than") && p.olderThan == 0 {
 			return fmt.Errorf("%w: --older-than 0 would select every snapshot; if you mean that, use --keep-last 0", ErrUsage)
@@ -70,7 +70,7 @@ that it keeps might be broken.`,
 		r.row("It would delete " + p.totals())
 		return nil
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	flags := cmd.Flags()
 	flags.Var(&p.olderThan, "older-than", "only snapshots older than this, such as 90m, 12h or 30d")
 	flags.UintVar(&p.keepLast, "keep-last", 0, "keep the newest `N` of those with the labels, whatever their age")
@@ -80,7 +80,8 @@ that it keeps might be broken.`,
 	root.AddCommand(cmd)
 }
 
-// now goes by this machine's clock or a node's, whichever deletes less.
+// now returns the time by this machine's clock or a node's, whichever is earlier and so deletes
+// less.
 func (p *pruning) now(ctx context.Context, r *remote) (int64, error) {
 	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
@@ -127,7 +128,8 @@ func (p *pruning) totals() string {
 	return fmt.Sprintf("%d of the %d snapshots that match, freeing at most %s. Spared for their names: %d.", len(p.doomed), p.matched, byteCount(size), p.spared)
 }
 
-// plan shows the newest that would go, because those are the likeliest mistake.
+// plan describes the deletions. It shows the newest snapshots, because deleting those is the most
+// likely to be a mistake.
 func (p *pruning) plan() string {
 	const shown = 20
 	plan := "This deletes for good " + p.totals()

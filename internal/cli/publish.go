@@ -21,8 +21,8 @@ chain is then kept until the snapshot is deleted.`,
 		Example: `  tidemark publish $LAYER --namespace ci --label image=python --label build=417`,
 		Args:    cobra.ExactArgs(1),
 	}
-	ttl := takesTTL(cmd)
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	ttl := addTTLFlag(cmd)
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		req.TtlMs = ttl.milliseconds()
 		req.Holder = r.holder
 		req.Head = args[0]
@@ -40,8 +40,8 @@ chain is then kept until the snapshot is deleted.`,
 		}
 		return r.published(resp.Snapshot)
 	})
-	r.asHolder(cmd)
-	citesHolds(cmd, &req.CitedHolds)
+	r.addHolderFlag(cmd)
+	addCiteFlag(cmd, &req.CitedHolds)
 	flags := cmd.Flags()
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")

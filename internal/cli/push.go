@@ -39,7 +39,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		Example: `  BASE=$(tidemark push memory=mem.img disk=rootfs.img state=vm.state)
   tidemark push --parent $BASE --diff memory=mem.diff disk=rootfs.img state=vm.state`,
 	}
-	ttl := takesTTL(cmd)
+	ttl := addTTLFlag(cmd)
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
 		o.TTL = time.Duration(*ttl)
 		o.Files, err = parseFiles(args, diffs)
@@ -74,7 +74,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		}
 		return errors.Join(err, r.published(snapshot))
 	})
-	r.holdsWhileRunning(cmd)
+	r.addOwnHolderFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT`, layer or hold to build on")
 	flags.BoolVar(&keepHold, "hold", false, "keep a hold on the new chain, and print its ID after the snapshot's")
@@ -83,12 +83,12 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
 	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
-	mayStoreInTheClear(cmd, &o.NoEncryption)
+	addNoEncryptionFlag(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
 }
 
-// mayStoreInTheClear gives a command that builds layers the flag that turns their encryption off.
-func mayStoreInTheClear(cmd *cobra.Command, noEncryption *bool) {
+// addNoEncryptionFlag gives a command that builds layers the flag that turns their encryption off.
+func addNoEncryptionFlag(cmd *cobra.Command, noEncryption *bool) {
 	cmd.Flags().BoolVar(noEncryption, "no-encryption", false, "store new layers in the clear, unless they lie on encrypted ones")
 }
 

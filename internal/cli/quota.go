@@ -57,8 +57,8 @@ func (l limitFlag) parse(text string) (*int64, error) {
 	return new(int64(n)), nil
 }
 
-// selectsScope gives cmd the flags that say whose quota is meant.
-func selectsScope(cmd *cobra.Command) func() *api.QuotaScope {
+// addScopeFlags gives cmd the flags that say whose quota is meant.
+func addScopeFlags(cmd *cobra.Command) func() *api.QuotaScope {
 	flags := cmd.Flags()
 	namespace := flags.String("namespace", "", "the quota of this namespace")
 	host := flags.String("host", "", "the quota of this machine")
@@ -90,8 +90,8 @@ func init() {
   tidemark quota get --host-default`,
 		Args: cobra.NoArgs,
 	}
-	scope := selectsScope(cmd)
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error { return r.showQuota(ctx, scope()) })
+	scope := addScopeFlags(cmd)
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error { return r.showQuota(ctx, scope()) })
 	quotaGroup.AddCommand(cmd)
 }
 
@@ -110,14 +110,14 @@ a limit deletes nothing.`,
   tidemark quota set --host builder-1 --open-uploads 50000`,
 		Args: cobra.NoArgs,
 	}
-	scope := selectsScope(cmd)
+	scope := addScopeFlags(cmd)
 	var names []string
 	for _, l := range limitFlags {
 		cmd.Flags().String(l.name, "", "the `LIMIT` on "+l.help)
 		names = append(names, l.name)
 	}
 	cmd.MarkFlagsOneRequired(names...)
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		present, err := r.Quota(ctx, scope())
 		if err != nil {
 			return err
@@ -164,7 +164,7 @@ func (r *remote) showQuota(ctx context.Context, scope *api.QuotaScope) error {
 		only := &api.Quota{}
 		*l.field(only) = new(int64(0))
 		if tenants.CheckQuota(account, only) != nil {
-			continue // this kind of account has none of it
+			continue // the limit does not apply to this kind of account
 		}
 		used := "-"
 		limit := "none"

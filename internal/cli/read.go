@@ -38,7 +38,7 @@ its size and SHA-256 are verified.`,
 		r.layers(hold.Chain()[last])
 		return r.object(&api.GetLayerResponse{Layer: hold.Chain()[last]}, nil)
 	})
-	r.holdsWhileRunning(cmd)
+	r.addOwnHolderFlag(cmd)
 	root.AddCommand(cmd)
 }
 

@@ -17,7 +17,7 @@ give the same ID. A new BOOT_ID gives a new one, and fences nobody.`,
 		Example: `  export TIDEMARK_HOLDER=$(tidemark register $(hostname) $(cat /proc/sys/kernel/random/boot_id))`,
 		Args:    cobra.ExactArgs(2),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		host, err := r.Register(ctx, args[0], args[1])
 		if err != nil {
 			return err

@@ -18,7 +18,7 @@ seconds. Releasing a hold twice is harmless.`,
   tidemark holds --json | jq -r .id | xargs tidemark release`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		for _, hold := range args {
 			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold})
 			if err == nil {

@@ -22,7 +22,7 @@ import (
 
 // The default --timeout of a command.
 const (
-	briefly = 30 * time.Second
+	shortTimeout = 30 * time.Second
 	// untilDone is for commands whose time grows with the data.
 	untilDone = 0
 )
@@ -37,7 +37,7 @@ type remote struct {
 	credentialFile string
 	authorityFile  string
 	who            *certs.Identity // of the API key or the credential, or nil
-	http           *http.Client    // presents that to nodes
+	http           *http.Client    // presents that identity to nodes
 	timeout        time.Duration
 	holder         string
 	grant          string
@@ -50,7 +50,7 @@ type remote struct {
 func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, r *remote, args []string) error) *remote {
 	r := &remote{}
 	flags := cmd.Flags()
-	r.namesCluster(cmd)
+	r.addClusterFlags(cmd)
 	flags.DurationVar(&r.timeout, "timeout", timeout, "how long to keep trying; 0 is until done")
 	flags.BoolVar(&r.json, "json", false, "print JSON, one object on each line")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -64,10 +64,10 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		if errors.Is(err, api.Unauthenticated) && strings.HasPrefix(r.nodes[0], "https:") {
 			err = r.adviseOnCredentials(err)
 		}
-		// After Ctrl-C too, so that a request which was cut short leaves no hold.
-		runRecovery, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+		// Close the client even after Ctrl-C, so that an interrupted request leaves no hold.
+		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
-		err = errors.Join(err, r.Close(runRecovery))
+		err = errors.Join(err, r.Close(closing))
 		if r.journal != nil {
 			err = errors.Join(err, r.journal.Close())
 		}
@@ -76,8 +76,8 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 	return r
 }
 
-// namesCluster gives cmd the flags that r.connect needs.
-func (r *remote) namesCluster(cmd *cobra.Command) {
+// addClusterFlags gives cmd the flags that r.connect needs.
+func (r *remote) addClusterFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&r.clusterFile, "cluster", "", "the cluster.json that tidemark up wrote (default $TIDEMARK_CLUSTER)")
 	flags.StringSliceVar(&r.nodes, "node", nil, "the `URL` of a node; repeat it to name more (default $TIDEMARK_NODE)")
@@ -121,7 +121,7 @@ func (r *remote) connect() (err error) {
 		Credential: cmp.Or(r.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL")),
 		Authority:  cmp.Or(r.authorityFile, os.Getenv("TIDEMARK_AUTHORITY")),
 	}
-	if r.credentialFile == "" { // the flag counts before the environment
+	if r.credentialFile == "" { // the flag takes precedence over the environment
 		config.APIKey = strings.TrimSpace(os.Getenv(apiKeyVariable))
 	}
 	r.who, err = identityIn(config)
@@ -174,8 +174,8 @@ func (r *remote) limit(ctx context.Context) (context.Context, context.CancelFunc
 	return context.WithTimeout(ctx, r.timeout)
 }
 
-// asHolder gives cmd the flag that r.host needs.
-func (r *remote) asHolder(cmd *cobra.Command) {
+// addHolderFlag gives cmd the flag that r.host needs.
+func (r *remote) addHolderFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.holder, "holder", "", "the `ID` that tidemark register printed (default $TIDEMARK_HOLDER)")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if r.holder == "" {
@@ -190,8 +190,8 @@ func (r *remote) asHolder(cmd *cobra.Command) {
 
 func (r *remote) host() *client.Host { return r.Host(r.holder) }
 
-// asksFirst gives cmd the flag that r.confirmed needs.
-func (r *remote) asksFirst(cmd *cobra.Command) {
+// addYesFlag gives cmd the flag that r.confirmed needs.
+func (r *remote) addYesFlag(cmd *cobra.Command) {
 	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "do not ask first")
 }
 

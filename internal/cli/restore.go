@@ -41,6 +41,6 @@ all are verified and on disk.`,
 		}
 		return errors.Join(err, hold.Release(ctx))
 	})
-	r.holdsWhileRunning(cmd)
+	r.addOwnHolderFlag(cmd)
 	root.AddCommand(cmd)
 }

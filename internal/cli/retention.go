@@ -53,7 +53,7 @@ without the label are left alone.`,
 			return r.setRetention(ctx, args[0], rule)
 		})
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	retentionGroup.AddCommand(cmd)
 }
 
@@ -82,7 +82,7 @@ their own expiries.`,
 		Example: `  tidemark retention remove ci`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(remove, briefly, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil) })
+	newRemote(remove, shortTimeout, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil) })
 	retentionGroup.AddCommand(plan, remove)
 }
 
@@ -130,7 +130,8 @@ func describePlanned(s *api.Snapshot) string {
 	return strings.TrimSpace(fmt.Sprintf("%s from %s %s", s.Id, timeOf(s.CreatedUnixMs), labelList(s.Labels)))
 }
 
-// describeNewRule shows the newest that would go, because those are the likeliest mistake.
+// describeNewRule describes what a rule would delete. It shows the newest snapshots, because
+// deleting those is the most likely to be a mistake.
 func describeNewRule(namespace string, rule *api.RetentionRule, plan *api.PlanRetentionResponse) string {
 	const shown = 20
 	text := fmt.Sprintf("From now on, %s will %s. The others are deleted for good.\n%s", namespace, describeRule(rule), planTotals(plan))

@@ -18,7 +18,7 @@ this by itself.`,
 		Example: `  tidemark seal $LAYER`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		resp, err := r.Raw().Seal(ctx, &api.SealRequest{Layer: args[0], CitedHolds: cited})
 		if err != nil {
 			return err
@@ -26,6 +26,6 @@ this by itself.`,
 		r.row("sealed " + args[0])
 		return r.object(resp, map[string]any{"layer": args[0]})
 	})
-	citesHolds(cmd, &cited)
+	addCiteFlag(cmd, &cited)
 	root.AddCommand(cmd)
 }

@@ -13,7 +13,7 @@ import (
 
 func countShards(ctx context.Context, r *remote) (int, error) {
 	// Even a command with no timeout should not wait for ever for a wrong URL.
-	first, cancel := context.WithTimeout(ctx, briefly)
+	first, cancel := context.WithTimeout(ctx, shortTimeout)
 	defer cancel()
 	topology, err := r.Raw().GetTopology(first, &api.GetTopologyRequest{})
 	if err != nil {

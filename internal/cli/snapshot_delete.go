@@ -33,7 +33,7 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
   tidemark ls --namespace ci --json | jq -r .id | xargs tidemark rm --yes`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	r := newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		plan := "This deletes for good, with the layers that nothing else needs:"
 		var doomed []deletion
 		for _, arg := range args {
@@ -62,7 +62,7 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 			return nil
 		})
 	})
-	r.asksFirst(cmd)
+	r.addYesFlag(cmd)
 	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
 	return cmd
 }

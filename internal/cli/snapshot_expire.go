@@ -26,7 +26,7 @@ While a snapshot has an expiry, the retention rule of its namespace ignores it. 
 	never := cmd.Flags().Bool("never", false, "remove its expiry")
 	cmd.MarkFlagsOneRequired("ttl", "never")
 	cmd.MarkFlagsMutuallyExclusive("ttl", "never")
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if ttl == 0 && !*never {
 			return fmt.Errorf("%w: give a --ttl above 0, or --never; tidemark rm deletes a snapshot now", ErrUsage)
 		}
@@ -47,8 +47,8 @@ func describeExpiry(s *api.Snapshot) string {
 	return "expires at " + timeOf(s.ExpiresUnixMs)
 }
 
-// takesTTL gives a command that publishes the flag --ttl.
-func takesTTL(cmd *cobra.Command) *age {
+// addTTLFlag gives a command that publishes the flag --ttl.
+func addTTLFlag(cmd *cobra.Command) *age {
 	ttl := new(age)
 	cmd.Flags().Var(ttl, "ttl", "have the cluster delete the snapshot after this long, such as 12h or 30d, unless it has a name")
 	return ttl

@@ -16,7 +16,7 @@ func init() {
 		Example: `  tidemark snapshot get $SNAPSHOT --json | jq -r .snapshot.head`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		s, chain, err := r.Snapshot(ctx, args[0])
 		if err != nil {
 			return err

@@ -29,8 +29,8 @@ their namespaces, and anybody else sees "default".
   tidemark ls --namespace ci --label image=python --json`,
 		Args: cobra.NoArgs,
 	}
-	query := selectsSnapshots(cmd)
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	query := addQueryFlags(cmd)
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		names, err := r.namesOf(ctx, "")
 		if err != nil {
 			return err
@@ -92,8 +92,8 @@ func (r *remote) listSnapshots(ctx context.Context, query client.Query, names ma
 	return nil
 }
 
-// selectsSnapshots gives cmd the flags that fill in a query.
-func selectsSnapshots(cmd *cobra.Command) *client.Query {
+// addQueryFlags gives cmd the flags that fill in a query.
+func addQueryFlags(cmd *cobra.Command) *client.Query {
 	query := &client.Query{Sizes: true}
 	cmd.Flags().StringVar(&query.Namespace, "namespace", "default", "the namespace to look in")
 	cmd.Flags().StringToStringVar(&query.Labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")

@@ -48,10 +48,10 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		err = errors.Join(err, r.published(squashed))
 		return errors.Join(err, hold.Release(ctx))
 	})
-	r.holdsWhileRunning(cmd)
+	r.addOwnHolderFlag(cmd)
 	cmd.Flags().StringVar(&o.Onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the old snapshot and its names as they are")
-	mayStoreInTheClear(cmd, &o.NoEncryption)
+	addNoEncryptionFlag(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
 }
 

@@ -25,7 +25,7 @@ there is any, it exits with 1.`,
   tidemark status --json | jq -s '.[0].nodes'`,
 		Args: cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
 		if err != nil {
 			return err
@@ -136,7 +136,8 @@ func problemsOf(owner string, problems []*api.Problem) (troubles []error) {
 	return troubles
 }
 
-// missingCopies says nothing while a node is silent, since that may have them.
+// missingCopies reports the shards that have too few replicas. It reports nothing while a node does
+// not answer, since that node may have them.
 func missingCopies(status *api.GetStatusResponse) (troubles []error) {
 	copies := map[uint32]uint32{}
 	for _, n := range status.Nodes {

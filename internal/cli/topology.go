@@ -16,7 +16,7 @@ func init() {
 		Example: `  tidemark topology --node http://10.0.0.1:7401`,
 		Args:    cobra.NoArgs,
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, _ []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		resp, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 		if err != nil {
 			return err

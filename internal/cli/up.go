@@ -34,7 +34,7 @@ starts it again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for name, value := range map[string]*int{"nodes": &o.Nodes, "shards": &o.Shards, "stores": &o.Stores, "port": &o.Port} {
 				if !cmd.Flags().Changed(name) && local.Exists(o.Dir) {
-					*value = 0 // as it was
+					*value = 0 // keep what the cluster was made with
 				} else if *value == 0 && name != "port" {
 					return fmt.Errorf("%w: %s: use 1 or more", ErrUsage, name)
 				}
@@ -55,7 +55,7 @@ starts it again.`,
 }
 
 func runUp(ctx context.Context, o local.Options, out io.Writer) error {
-	// A local cluster is small, and somebody is watching it.
+	// Collect garbage often, because a local cluster is small and somebody is watching it.
 	o.Configure = func(_ int, c *config.Node) {
 		c.Testing.Filler = isLab // for tidemark-lab bench --cluster
 		c.Collector.MarkRest = 10 * time.Second

@@ -46,8 +46,8 @@ func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.
 	}
 }
 
-// namesMemory gives cmd the flag --memory. The function returns nil if it was not given.
-func namesMemory(cmd *cobra.Command) func() *string {
+// addMemoryFlag gives cmd the flag --memory. The function returns nil if it was not given.
+func addMemoryFlag(cmd *cobra.Command) func() *string {
 	name := cmd.Flags().String("memory", "memory", "the `file` that a VM will map, which is read-only; \"\" makes every file writable")
 	cobra.CheckErr(cmd.Flags().SetAnnotation("memory", mayBeEmpty, []string{"true"}))
 	return func() *string {

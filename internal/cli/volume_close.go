@@ -18,7 +18,7 @@ but not the other files.`,
 		Example: `  tidemark volume close vm1`,
 		Args:    cobra.ExactArgs(1),
 	}
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		resp, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: args[0]})
 		if err != nil {
 			return err

@@ -20,9 +20,9 @@ can be made in its directory later. A file called "memory" is treated as by open
   cp rootfs.img $(tidemark volume create base)/disk`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	memory := namesMemory(cmd)
+	memory := addMemoryFlag(cmd)
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler, where hosts need one")
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		files, err := parseSizes(args[1:])
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUsage, err)

@@ -17,7 +17,7 @@ revoked. The new grant must be for the same namespace, and need name no snapshot
 		Example: `  tidemark volume extend vm1 "$GRANT"`,
 		Args:    cobra.ExactArgs(2),
 	}
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		resp, err := a.ExtendVolume(ctx, &api.ExtendVolumeRequest{Name: args[0], Grant: args[1]})
 		if err != nil {
 			return err

@@ -15,7 +15,7 @@ func init() {
 		Example: `  tidemark volume list --json`,
 		Args:    cobra.NoArgs,
 	}
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, _ []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, _ []string) error {
 		resp, err := a.ListVolumes(ctx, &api.ListVolumesRequest{})
 		if err != nil {
 			return err

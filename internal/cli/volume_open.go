@@ -26,12 +26,12 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
   tidemark volume open fork2 --fork-of vm2`,
 		Args: cobra.RangeArgs(1, 2),
 	}
-	memory := namesMemory(cmd)
+	memory := addMemoryFlag(cmd)
 	vmm := cmd.Flags().String("vmm", "", "refuse a VM that was not saved by this release of a VMM, given as `NAME/VERSION`")
 	force := cmd.Flags().Bool("force", false, "open it even if its VM does not fit this host's CPU")
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler")
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf}
 		if len(args) > 1 {
 			req.Snapshot = args[1]

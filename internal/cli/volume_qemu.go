@@ -27,7 +27,7 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().BoolVar(&req.Force, "force", false, "resume the VM even if another release of QEMU, or another CPU, has saved it")
-	callsAgent(cmd, briefly, func(ctx context.Context, a *localAgent, args []string) error {
+	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		program, err := exec.LookPath(args[1])
 		if err != nil {
 			return err

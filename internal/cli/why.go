@@ -22,7 +22,7 @@ A template can have millions, so it stops at --limit, and says so.`,
   tidemark why $LAYER --json | jq -r '.holders[].host'`,
 		Args: cobra.ExactArgs(1),
 	}
-	newRemote(cmd, briefly, func(ctx context.Context, r *remote, args []string) error {
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		tree, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Layer: args[0], Limit: limit})
 		if err != nil {
 			return err

@@ -26,8 +26,8 @@ type Node struct {
 	Dir    string `toml:"dir"`
 	// Credential is the node's file from `tidemark certs issue`. It turns on TLS and authentication.
 	Credential string `toml:"credential,omitempty"`
-	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node.
-	// Without it, the bucket has all that is needed to decrypt the layers in it.
+	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node. If it
+	// is not set, the bucket has all that is needed to decrypt the layers in it.
 	MasterKey string `toml:"master_key,omitempty"`
 	// Aliases are more host names that a node with no credential answers to, such as a load balancer's.
 	Aliases []string `toml:"aliases,omitempty"`
@@ -37,7 +37,8 @@ type Node struct {
 	Founders []string `toml:"founders"`
 	// Join has more nodes to join through, for when the founders have been removed.
 	Join []string `toml:"join,omitempty"`
-	// Zone names what may fail together. A shard's replicas spread over zones.
+	// Zone names a group of nodes that may fail together, such as a rack. A shard's replicas are
+	// spread over zones.
 	Zone   string `toml:"zone,omitempty"`
 	Shards int    `toml:"shards"`
 	// Replicas is how many copies each shard should have, if there are that many nodes.
@@ -81,8 +82,8 @@ type Store struct {
 	SessionToken string `toml:"session_token,omitempty" json:"session_token,omitempty"`
 	// Prefix is a folder of the bucket that holds all of the repository's keys.
 	Prefix string `toml:"prefix,omitempty" json:"prefix,omitempty"`
-	// Addressing says where a URL has the bucket's name. If it is empty, that
-	// is the host's name at Amazon, and the path elsewhere.
+	// Addressing says whether the bucket's name goes in the host name or in the path of a URL. If
+	// it is empty, the name goes in the host name for Amazon S3, and in the path for other stores.
 	Addressing string `toml:"addressing,omitempty" json:"addressing,omitempty"`
 }
 
@@ -131,8 +132,9 @@ type Collector struct {
 	ReconcileRest time.Duration `toml:"reconcile_rest"`
 	// RetentionRest is the least pause between two passes over the retention rules.
 	RetentionRest time.Duration `toml:"retention_rest,omitzero"`
-	// ScrubLayers is how many layers a second each shard reads the ends of, and
-	// ScrubMiB how many MiB a second it reads of whole layers. 0 turns either off.
+	// ScrubLayers is how many layers each shard checks per second by reading the ends of their
+	// objects. ScrubMiB is how many MiB per second it reads to check whole layers. 0 turns either
+	// off.
 	ScrubLayers float64 `toml:"scrub_layers_per_second"`
 	ScrubMiB    float64 `toml:"scrub_mib_per_second"`
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// EnvironmentPrefix begins the variables that set a node's settings. It is not just
-// "TIDEMARK_", because TIDEMARK_CREDENTIAL is that of whoever runs a command.
+// EnvironmentPrefix begins the variables that set a node's settings. It is not just "TIDEMARK_",
+// because TIDEMARK_CREDENTIAL already means the credential of whoever runs a command.
 const EnvironmentPrefix = "TIDEMARK_SERVE_"
 
 // serveFlags have variables with the same prefix, which the command reads itself.
@@ -44,7 +44,9 @@ func (n *Node) override(variables map[string]string) error {
 		switch {
 		case !found:
 			err = errNoSuchSetting
-		case text == "": // taken for "none", it could start a node without its credential or its master key
+		// If an empty value meant "none", a mistake could start a node without its credential or
+		// its master key.
+		case text == "":
 			err = errors.New("it is empty; give it a value, or unset it")
 		default:
 			err = setField(field, text)
@@ -56,7 +58,7 @@ func (n *Node) override(variables map[string]string) error {
 	return nil
 }
 
-// findField returns the setting of a table that has a name.
+// findField returns the field of a table that a variable's name refers to.
 func findField(table reflect.Value, name string) (reflect.Value, bool) {
 	for i := range table.NumField() {
 		key, _, _ := strings.Cut(table.Type().Field(i).Tag.Get("toml"), ",")

@@ -22,7 +22,7 @@ type FenceAgent struct {
 	// After is how long a suspect is silent before the agent is run for it.
 	After   time.Duration `toml:"after"`
 	Timeout time.Duration `toml:"timeout"`
-	// The agent is run for at most AtOnce holders, and then not at all for Rest.
+	// The agent is run for at most AtOnce holders at a time, and then pauses for the duration Rest.
 	AtOnce int           `toml:"at_once"`
 	Rest   time.Duration `toml:"rest"`
 }

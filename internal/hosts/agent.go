@@ -17,8 +17,8 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 )
 
-// An Agent powers a host off, or cuts it off. It returns nil only once that is
-// done, with whatever it has to show for it.
+// An Agent powers a host off, or cuts it off from the network. It returns a nil error only once
+// that is done, together with any evidence that it has.
 type Agent func(context.Context, Suspect) (evidence string, err error)
 
 // A Suspect is what an agent is told.
@@ -50,7 +50,8 @@ func (c command) run(ctx context.Context, s Suspect) (string, error) {
 	cmd.Env = append(os.Environ(), "FENCE_HOLDER="+s.Holder, "FENCE_HOST="+s.Host, "FENCE_BOOT_ID="+s.BootID)
 	cmd.Stdout = &out
 	cmd.Stderr = &out
-	// A script's children must not power a host off long after it was given up.
+	// Kill the whole process group on a timeout, so that a script's children cannot power a host
+	// off long after we gave up on it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = time.Second
@@ -70,12 +71,12 @@ func (t *tail) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// A webhook must say in so many words that it has fenced the host. A status
-// alone could come from a queue, a proxy or a login page.
+// A webhook must state in its reply that it has fenced the host. A status alone could come from a
+// queue, a proxy or a login page.
 type webhook string
 
 func (w webhook) post(ctx context.Context, s Suspect) (string, error) {
-	body, _ := json.Marshal(s) // it has only strings and a number
+	body, _ := json.Marshal(s) // this cannot fail for these field types
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, string(w), bytes.NewReader(body))
 	if err != nil {
 		return "", errors.Unwrap(err)

@@ -28,42 +28,45 @@ import (
 )
 
 const (
-	// beats is how many heartbeats a holder misses before it is a suspect.
-	beats = 6
+	// missedBeats is how many heartbeats a holder misses before it is a suspect.
+	missedBeats = 6
 	// batch is how many suspects one decision marks.
 	batch = 128
 )
 
-// A Detector works for one epoch of shard 0.
+// A Detector is the failure detector for hosts. It lives for one epoch of shard 0.
 type Detector struct {
 	arbiter  arbiter.Arbiter
 	clock    clock.Clock
 	log      *slog.Logger
-	interval time.Duration // between heartbeats, and between looks
+	interval time.Duration // the time between heartbeats, and between checks
 	began    time.Duration
 
-	mu     sync.Mutex
-	heard  map[uint32]time.Duration
-	looked time.Duration // when the last look proved that this node leads
-	deaf   time.Duration // the last time that it may not have been hearing
+	mu          sync.Mutex
+	heard       map[uint32]time.Duration
+	lastChecked time.Duration // when the last check proved that this node leads
+	lastDeaf    time.Duration // the last time at which this node may have been unable to hear heartbeats
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
 
-	machines map[uint32]string // of the holders that were watched at the last look; replaced, never changed
+	// The machine of each holder that was watched at the last check. The map is replaced, never
+	// changed.
+	machines map[uint32]string
 }
 
-// New returns a Detector that has heard nobody, and blames nobody for that.
+// New returns a Detector. It counts every holder's silence from now.
 func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger) *Detector {
 	now := c.Monotonic()
 	return &Detector{
-		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / beats,
-		began: now, heard: map[uint32]time.Duration{}, looked: now, deaf: now,
+		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / missedBeats,
+		began: now, heard: map[uint32]time.Duration{}, lastChecked: now, lastDeaf: now,
 		problems: map[uint32][]string{},
 	}
 }
 
-// Heartbeat commits nothing for a holder that is watched and not a suspect.
+// Heartbeat records a heartbeat. In the usual case, when the holder is already watched and is not a
+// suspect, it commits nothing.
 func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
 	holder, err := ids.ParseHolder(req.Holder)
 	if err != nil {
@@ -72,8 +75,8 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && holder.SignedBy([]byte(view.State().Secret)) {
-		// A node that may have been deposed must not swallow heartbeats, so it
-		// takes the long way, on which it finds out.
+		// A node that may no longer be the leader must not accept heartbeats that the real leader
+		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
 		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
 			return reply, nil
 		}
@@ -96,16 +99,16 @@ func (w *Detector) hear(holder uint32, problems []string) (leads bool) {
 	return !w.stalled(now)
 }
 
-func (w *Detector) stalled(now time.Duration) bool { return now-w.looked > 2*w.interval }
+func (w *Detector) stalled(now time.Duration) bool { return now-w.lastChecked > 2*w.interval }
 
-// Unheard returns how long this node has listened for a holder in vain.
+// Unheard returns how long this node has gone without a heartbeat from a holder.
 func (w *Detector) Unheard(holder uint32) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.clock.Monotonic() - max(w.heard[holder], w.began)
 }
 
-// silence is the part of Unheard that can be held against the holder.
+// silence returns the part of Unheard during which this node was certainly able to hear heartbeats.
 func (w *Detector) silence(holder uint32) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -113,7 +116,7 @@ func (w *Detector) silence(holder uint32) time.Duration {
 	if w.stalled(now) {
 		return 0
 	}
-	return now - max(w.heard[holder], w.deaf)
+	return now - max(w.heard[holder], w.lastDeaf)
 }
 
 // Tasks returns the work of marking suspects.
@@ -130,7 +133,7 @@ func (w *Detector) look(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	trusted := w.review(all, machines)
-	silent := func(holder uint32) bool { return w.silence(holder) > beats*w.interval }
+	silent := func(holder uint32) bool { return w.silence(holder) > missedBeats*w.interval }
 	for some := range slices.Chunk(slices.DeleteFunc(trusted, func(h uint32) bool { return !silent(h) }), batch) {
 		if err := w.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for _, holder := range some {
@@ -146,9 +149,9 @@ func (w *Detector) look(ctx context.Context) (time.Duration, error) {
 	return w.interval, nil
 }
 
-// machinesOf returns each holder's machine, which is its host's name up to the
-// first slash. One credential can register any number of holders, but they all
-// have the same machine. So whatever must be fair counts machines.
+// machinesOf returns each holder's machine, which is its host's name up to the first slash. One
+// credential can register any number of holders, but they all have the same machine. So votes and
+// turns are counted per machine, not per holder.
 func (w *Detector) machinesOf(view catalog.Committed, all []schema.Watched) map[uint32]string {
 	w.mu.Lock()
 	known := w.machines
@@ -168,16 +171,16 @@ func (w *Detector) machinesOf(view catalog.Committed, all []schema.Watched) map[
 	return machines
 }
 
-// review decides whether this node has been hearing since its last look, and
+// review decides whether this node has been able to hear heartbeats since its last check, and
 // returns the holders that are not suspects yet.
 func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (trusted []uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.clock.Monotonic()
 	late := 0
-	heard := make(map[uint32]time.Duration, len(all)) // without the fenced
+	heard := make(map[uint32]time.Duration, len(all)) // rebuilt, to drop fenced holders
 	for holder, at := range w.heard {
-		if at >= w.looked { // it may be too new for the list
+		if at >= w.lastChecked { // it may have registered after the list was read
 			heard[holder] = at
 		}
 	}
@@ -190,7 +193,7 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 		}
 		trusted = append(trusted, h.Number)
 		holdersOf[machines[h.Number]]++
-		if now-heard[h.Number] > beats/2*w.interval {
+		if now-heard[h.Number] > missedBeats/2*w.interval {
 			late++
 			lateOf[machines[h.Number]]++
 		}
@@ -205,10 +208,10 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 		w.log.Warn("most holders are silent, which is more likely our fault than theirs; nobody is suspected or fenced meanwhile", "silent", late, "of", len(trusted))
 	}
 	if outage || w.stalled(now) {
-		w.deaf = now
+		w.lastDeaf = now
 	}
 	w.heard = heard
-	w.looked = now
+	w.lastChecked = now
 	w.machines = machines
 	w.forgetOldProblems(now)
 	return trusted

@@ -21,9 +21,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Fencer runs the fence agent for suspects, a few in each round, and fences
-// those for which it reports success. Nothing is noted before it runs: after a
-// failover the holder is still a suspect, and the agent is run again.
+// A Fencer runs the fence agent for suspects, a few in each round, and fences those for which it
+// reports success. Nothing is recorded before the agent runs, so after a failover the holder is
+// still a suspect, and the agent is run again.
 type Fencer struct {
 	Detector *Detector
 	Config   config.FenceAgent
@@ -31,7 +31,7 @@ type Fencer struct {
 	Agent    Agent
 	Fence    func(context.Context, *api.FenceHostRequest) (*api.FenceHostResponse, error)
 
-	// These have the round of each suspect's and each machine's last turn.
+	// These record the last round in which each suspect, and each machine, had a turn.
 	turns        map[uint32]int
 	machineTurns map[string]int
 	round        int
@@ -74,7 +74,8 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 		}
 		if h != nil && f.due(suspect.Number) {
 			agents.Go(func() { f.fence(ctx, *h) })
-			if ran++; ran == f.Config.AtOnce {
+			ran++
+			if ran == f.Config.AtOnce {
 				break
 			}
 		}
@@ -82,13 +83,13 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 	return ran, nil
 }
 
-// queue orders a round's suspects. Every machine has one considered before any has
-// a second, and those that have waited longest go first. So neither hosts for
-// which the agent keeps failing, nor one that invents suspects, use up the rounds.
+// queue orders a round's suspects. Every machine has one suspect considered before any has a
+// second, and those that have waited longest go first. So neither hosts for which the agent keeps
+// failing, nor one that invents suspects, use up the rounds.
 func (f *Fencer) queue(due []schema.Watched, machines map[uint32]string) []schema.Watched {
 	turns := map[uint32]int{}
 	machineTurns := map[string]int{}
-	for _, h := range due { // the rest are forgotten
+	for _, h := range due { // holders that are no longer due are forgotten
 		turns[h.Number] = f.turns[h.Number]
 		machineTurns[machines[h.Number]] = f.machineTurns[machines[h.Number]]
 	}
@@ -96,7 +97,7 @@ func (f *Fencer) queue(due []schema.Watched, machines map[uint32]string) []schem
 	f.machineTurns = machineTurns
 
 	slices.SortStableFunc(due, func(a, b schema.Watched) int { return cmp.Compare(turns[a.Number], turns[b.Number]) })
-	place := map[uint32]int{} // among the suspects of its own machine
+	place := map[uint32]int{} // each suspect's position among those of its own machine
 	queued := map[string]int{}
 	for _, h := range due {
 		place[h.Number] = queued[machines[h.Number]]
@@ -141,13 +142,13 @@ func (f *Fencer) fence(ctx context.Context, h schema.Holder) {
 	cancel()
 	if err != nil {
 		log.Warn("the fence agent failed, so the holder keeps its holds", "error", err)
-		why := record(fmt.Sprintf("the agent on %s failed: %v", f.Node, err))
+		why := formatReason(fmt.Sprintf("the agent on %s failed: %v", f.Node, err))
 		// If this is lost, the next round notes it again.
 		_ = f.Detector.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { registry.NotFenced(tx, h.ID.Number, why) })
 		return
 	}
 	// The host is off, whatever heartbeats were still on their way.
-	reason := record(fmt.Sprintf("after %v of silence, the agent on %s reported success: %s", silence.Round(time.Second), f.Node, evidence))
+	reason := formatReason(fmt.Sprintf("after %v of silence, the agent on %s reported success: %s", silence.Round(time.Second), f.Node, evidence))
 	if err := f.fenceBoot(ctx, h, reason); err != nil {
 		log.Warn("the fence is not finished, and will be taken up again", "reason", reason, "error", err)
 		return
@@ -155,12 +156,13 @@ func (f *Fencer) fence(ctx context.Context, h schema.Holder) {
 	log.Warn("fenced", "reason", reason)
 }
 
-// fenceBoot fences a holder, and the parts of its host that share its boot, such
-// as "web-17/cli". They send no heartbeats, so nothing else would end their holds.
-// They go first, because the suspect is what brings the agent back after a failure.
+// fenceBoot fences a holder, and the holders under the same host that share its boot ID, such as
+// "web-17/cli". Those send no heartbeats, so nothing else would end their holds. They are fenced
+// first, because after a failure the agent is run again only if the suspect itself is still
+// unfenced.
 func (f *Fencer) fenceBoot(ctx context.Context, h schema.Holder, reason string) error {
 	view := f.Detector.arbiter.Committed()
-	parts, _ := registry.Holders(view.View, []byte(view.State().Secret), h.Host+"/", ids.Holder{}, math.MaxInt) // only a page's start can be refused
+	parts, _ := registry.Holders(view.View, []byte(view.State().Secret), h.Host+"/", ids.Holder{}, math.MaxInt) // this fails only for an invalid page start
 	if view.Err() != nil {
 		return view.Err()
 	}
@@ -174,8 +176,8 @@ func (f *Fencer) fenceBoot(ctx context.Context, h schema.Holder, reason string) 
 	return failed
 }
 
-// record makes one line that fits the reason of a fence.
-func record(text string) string {
+// formatReason turns text into one line that is short enough to be the reason of a fence.
+func formatReason(text string) string {
 	const most = 1024
 	text = strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r <= ' ' }), " ")
 	return strings.ToValidUTF8(text[:min(len(text), most)], "")

@@ -25,7 +25,7 @@ const (
 	namedHosts = 5
 )
 
-// noteProblems keeps what a heartbeat has said. The caller holds w.mu.
+// noteProblems records the problems that a heartbeat has reported. The caller holds w.mu.
 func (w *Detector) noteProblems(holder uint32, reported []string) {
 	var kinds []string
 	for _, kind := range reported {
@@ -47,7 +47,7 @@ func (w *Detector) noteProblems(holder uint32, reported []string) {
 func (w *Detector) forgetOldProblems(now time.Duration) {
 	for holder := range w.problems {
 		heard, isWatched := w.heard[holder]
-		if !isWatched || now-heard > beats*w.interval {
+		if !isWatched || now-heard > missedBeats*w.interval {
 			delete(w.problems, holder)
 		}
 	}
@@ -78,7 +78,8 @@ func (w *Detector) hostsByKind() map[string][]string {
 	defer w.mu.Unlock()
 	hostsOf := map[string][]string{}
 	for holder, kinds := range w.problems {
-		// A new holder's name is not known until the next look. Hosts choose their names, so those are quoted.
+		// A new holder's name is not known until the next check. Hosts choose their names, so those
+		// are quoted.
 		name := strconv.Quote(cmp.Or(w.machines[holder], "a new host"))
 		for _, kind := range kinds {
 			hostsOf[kind] = append(hostsOf[kind], name)

@@ -1,9 +1,8 @@
-// Package local runs a cluster on this machine, each node and store as a
-// process of its own. It is behind `tidemark up`, the benchmark, the fault
-// tests and the integration tests.
+// Package local runs a cluster on this machine, each node and store as a process of its own. It is
+// used by `tidemark up`, the benchmark, the fault tests and the integration tests.
 //
-// A cluster's directory has, for each process, its data (node1/), its
-// configuration (node1.toml) and its log (node1.log).
+// A cluster's directory has, for each process, its data (node1/), its configuration (node1.toml)
+// and its log (node1.log).
 package local
 
 import (
@@ -36,10 +35,11 @@ type Options struct {
 	Dir        string
 
 	Nodes, Shards, Stores int
-	// Port is the first store's. Nodes count up from it, and other stores down.
+	// Port is the port of the first store. The nodes' ports count up from it, and those of further
+	// stores count down.
 	Port int
-	// Engine is a new cluster's, and defaults to Raft. With PostgreSQL, the
-	// cluster has a primary and two standbys, on free ports.
+	// Engine is the engine of a new cluster, and defaults to Raft. With PostgreSQL, the cluster has
+	// a primary and two standbys, on free ports.
 	Engine string
 	// Secure gives a new cluster an authority, and its nodes credentials.
 	Secure bool
@@ -104,7 +104,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	if err := c.withdraw(); err != nil { // left by a cluster that was killed
+	if err := c.withdraw(); err != nil { // a cluster that was killed may have left the file
 		return err
 	}
 	c.plan, err = makePlan(c.options, c.ports)
@@ -211,7 +211,9 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	if c.plan.Secure {
 		settings.Credential = c.credential(certs.Node)
 	}
-	settings.Shards, settings.Stores, settings.Join = c.plan.Shards, c.Buckets(), join
+	settings.Shards = c.plan.Shards
+	settings.Stores = c.Buckets()
+	settings.Join = join
 	settings.BallastMiB = 1 // a cluster on one machine should start quickly, and take little room
 	for _, founder := range c.nodes[:c.plan.Founders] {
 		settings.Founders = append(settings.Founders, founder.URL)

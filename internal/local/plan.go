@@ -29,8 +29,8 @@ const (
 	masterKeyName = "master.key"
 )
 
-// A plan is what a directory remembers, so that its cluster resumes as itself.
-// It has the ports because a node's URL is its name.
+// A plan is the record, in a cluster's directory, of how the cluster was made, so that it resumes
+// in the same shape. It includes the ports because a node's URL is its name.
 type plan struct {
 	Founders      int    `json:"founders"`
 	Shards        int    `json:"shards"`
@@ -152,7 +152,7 @@ func (p plan) reserve(held ports) (err error) {
 	return nil
 }
 
-// save is durable, because the nodes cannot be started again without the plan.
+// save writes the plan durably, because the nodes cannot be started again without it.
 func (p plan) save(dir string) error {
 	text, err := json.Marshal(p)
 	if err != nil {

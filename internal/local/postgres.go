@@ -47,7 +47,7 @@ func (c *Cluster) DatabaseURL(server *Process) string {
 // signalFamily signals a server and its children, as if to a whole machine.
 // PostgreSQL puts each child in a session of its own, so no group has them all.
 func (r *run) signalFamily(s syscall.Signal) {
-	if r.Signal(syscall.SIGSTOP) != nil { // so that it has no more
+	if r.Signal(syscall.SIGSTOP) != nil { // so that it starts no more children
 		return
 	}
 	children := r.children()
@@ -55,7 +55,8 @@ func (r *run) signalFamily(s syscall.Signal) {
 		_ = syscall.Kill(child.PID, s) // its stopped parent cannot reap it, so the ID is still the child's
 	}
 	if s == syscall.SIGKILL {
-		// A server refuses to start while a child of the last has its memory.
+		// A new server refuses to start while a child of the previous one still uses its shared
+		// memory.
 		for _, child := range children {
 			for stat, err := child.Stat(); err == nil && stat.State != "Z"; stat, err = child.Stat() {
 				time.Sleep(time.Millisecond)

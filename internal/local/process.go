@@ -45,7 +45,7 @@ type Process struct {
 	crashes []error
 }
 
-// A run is one life of a process.
+// A run is one execution of a process, from its start to its end.
 type run struct {
 	*os.Process
 	done    chan struct{}
@@ -111,7 +111,8 @@ func (p *Process) spawn() error {
 	if err := <-spawned; err != nil {
 		return err
 	}
-	r.Process, p.last = cmd.Process, r
+	r.Process = cmd.Process
+	p.last = r
 	return nil
 }
 
@@ -206,8 +207,8 @@ func (p *Process) end(s syscall.Signal) {
 	}
 }
 
-// Ready waits until the process says that it serves. It asks the process
-// itself, past any proxy, and fails at once if the process ends.
+// Ready waits until the process says that it serves. It asks the process itself, bypassing any
+// proxy, and fails at once if the process ends.
 func (p *Process) Ready(ctx context.Context) error {
 	r := p.current()
 	for {

@@ -32,8 +32,8 @@ func (c *Cluster) credential(role certs.Role) string {
 	return Credential(c.options.Dir, role)
 }
 
-// prepareCredentials makes those that are missing. The nodes share an address,
-// and so a credential.
+// prepareCredentials makes any credentials that are missing. The nodes have the same address, so
+// they share one credential.
 func (c *Cluster) prepareCredentials() (err error) {
 	if !c.plan.Secure {
 		return nil

@@ -9,25 +9,26 @@ import (
 	"time"
 )
 
-// The ballast is objects of zeros, which exist to be deleted when the bucket is
-// full. It is deleted one piece at a time. It is written in rows, each of which
-// adds one object to every piece. journal/full-bucket.md has the reasons.
+// The ballast is a set of objects full of zeros, which exist only to be deleted when the bucket is
+// full. Think of it as a grid. It is deleted one piece (a column) at a time, and it grows one row
+// at a time, which adds one object to every piece. journal/full-bucket.md has the reasons.
 const (
 	ballastPrefix = ownPrefix + "ballast/"
 	ballastPieces = 16
 	// maxRows keeps all the ballast on one page of a listing.
 	maxRows = 60
-	// wholeKey is deleted with the first piece, and written after the last. A
-	// node that misses it finds out for itself whether the bucket is full.
+	// wholeKey marks the ballast as complete. It is deleted with the first piece, and written after
+	// the last. A node that finds it missing tests for itself whether the bucket is full.
 	wholeKey = ballastPrefix + "whole"
 	// trialKey is written and deleted to learn whether there is room.
 	trialKey = ballastPrefix + "trial"
 
-	// secondPieceAfter is how long a bucket has been full before the second piece
-	// may go. The time doubles for each piece, so that the last one outlives
-	// every upload URL that could take its room.
+	// secondPieceAfter is how long a bucket must have been full before the second piece may be
+	// deleted. The time doubles for each later piece. So the last piece is kept until every upload
+	// URL that could use up its room has expired.
 	secondPieceAfter = 250 * time.Millisecond
-	// overdueAfter is how long an upload takes before the quota is suspected.
+	// overdueAfter is how long an upload may take before we suspect that the bucket's quota has
+	// refused it.
 	overdueAfter = 5 * time.Second
 )
 
@@ -68,7 +69,8 @@ func pieceDelay(piece int) time.Duration {
 	return secondPieceAfter << (piece - 1)
 }
 
-// notice learns from the outcome of a write that the bucket is full.
+// notice records that the bucket is full, if the error of a write says so. It returns the error
+// unchanged.
 func (b *ballast) notice(err error) error {
 	if errors.Is(err, ErrFull) {
 		b.full.set(err)
@@ -84,14 +86,15 @@ func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 		if b.full.after(pieceDelay(piece)) == nil {
 			break
 		}
-		// The write shows whether this has worked.
+		// Errors are ignored, because the next write shows whether this has made room.
 		b.bucket.Delete(ctx, append(pieceKeys(piece), wholeKey, trialKey))
 		err = b.notice(write())
 	}
 	return err
 }
 
-// isWhole is the cheap question that a node asks all the time.
+// isWhole reports whether the ballast is complete. It takes one small read, so a node can ask
+// often.
 func (b *ballast) isWhole(ctx context.Context) (bool, error) {
 	_, _, err := b.bucket.Read(ctx, wholeKey)
 	if errors.Is(err, ErrMissing) {
@@ -100,10 +103,10 @@ func (b *ballast) isWhole(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// rowsNeeded returns how many rows of this size the bucket calls for. A store lets
-// concurrent uploads pass its quota together, so the ballast grows to an eighth of
-// the first page of layers. That covers 125 uploads in a large repository, and
-// never crowds out a small one.
+// rowsNeeded returns how many rows of this size the ballast should have. Concurrent uploads can
+// together exceed a store's quota, so the ballast must grow with the size of uploads. It grows to
+// an eighth of the size of the objects on the first page of a listing. That covers 125 uploads in a
+// large repository, and never takes much room from a small one.
 func (b *ballast) rowsNeeded(ctx context.Context, rowSize int64) (int, error) {
 	layers, _, err := b.bucket.List(ctx, layersPrefix, "")
 	var total int64
@@ -124,9 +127,9 @@ func rowsIn(listed []Object) (rows int) {
 	return min(rows, maxRows)
 }
 
-// refill writes what is missing of a ballast with rows of this size. It declares
-// the ballast whole only if there is room beside it, so that a bucket at its quota
-// does not open and close for uploads all the time.
+// refill writes what is missing of a ballast with rows of this size. It declares the ballast whole
+// only if there is room beside it, so that a bucket at its quota does not keep switching between
+// accepting and refusing uploads.
 func (b *ballast) refill(ctx context.Context, size int64) error {
 	listed, _, err := b.bucket.List(ctx, ballastPrefix, "")
 	if err != nil {
@@ -138,7 +141,8 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 			return err
 		}
 	}
-	// If the room runs out, it must have gone to the pieces that are deleted first.
+	// Write the pieces in the order in which they are deleted. If the room runs out, it has then
+	// gone to the pieces that can free it soonest.
 	rows, err := b.rowsNeeded(ctx, size)
 	if err != nil {
 		return err
@@ -171,7 +175,7 @@ func hasKey(objects []Object, key string) bool {
 	return slices.ContainsFunc(objects, func(o Object) bool { return o.Key == key })
 }
 
-// create succeeds if another node has been quicker.
+// create writes one object of the ballast. It also succeeds if another node has already written it.
 func (b *ballast) create(ctx context.Context, key string, size int64) error {
 	err := b.notice(b.bucket.Create(ctx, key, make([]byte, size)))
 	if errors.Is(err, ErrExists) {
@@ -180,20 +184,21 @@ func (b *ballast) create(ctx context.Context, key string, size int64) error {
 	return err
 }
 
-// tryRoom returns nil if the bucket takes an object of this size. If it is full,
-// the other nodes are told.
+// tryRoom returns nil if the bucket takes an object of this size. If it is full, it deletes
+// wholeKey, which tells the other nodes.
 func (b *ballast) tryRoom(ctx context.Context, size int64) error {
 	err := b.notice(b.bucket.Create(ctx, trialKey, make([]byte, size)))
 	keys := []string{trialKey}
 	if errors.Is(err, ErrFull) {
 		keys = append(keys, wholeKey)
 	}
-	b.bucket.Delete(ctx, keys) // or else the next trial does
+	b.bucket.Delete(ctx, keys) // if this fails, the next trial deletes them
 	return err
 }
 
-// expect notes that an upload was allowed. Only its host hears if the store
-// refuses it, while a node's own small writes may still fit.
+// expect records that an upload was allowed. If the store refuses that upload, only the host finds
+// out, and the node's own small writes may still fit. So the node watches for uploads that do not
+// arrive.
 func (b *ballast) expect(size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

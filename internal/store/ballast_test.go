@@ -32,9 +32,9 @@ func TestAFullBucketCanBeEmptied(t *testing.T) {
 		}
 		fillUp(b)
 		wantError(t, "a record and a claim", errors.Join(first.advance(), first.claimSerials()), nil)
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		nodes = append(nodes, startNode(t, first.Repository(), b))
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		for range 100 {
 			for _, n := range nodes {
 				n.wantProblems("bucket_full")
@@ -50,7 +50,7 @@ func TestAFullBucketCanBeEmptied(t *testing.T) {
 		}
 
 		wantError(t, "a deletion", nodes[len(nodes)-1].deleteFrom(0), nil)
-		time.Sleep(3 * timeout)
+		time.Sleep(3 * faultGrace)
 		for _, n := range nodes {
 			n.wantWorking()
 		}
@@ -89,9 +89,9 @@ func TestBallastGrowsToCoverUploadsThatPassTheQuotaTogether(t *testing.T) {
 			t.Errorf("the ballast has grown to %d bytes", whole)
 		}
 		restarted := startNode(t, first.Repository(), b)
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		wantError(t, "a record and a deletion", errors.Join(restarted.advance(), restarted.deleteFrom(0)), nil)
-		time.Sleep(3 * timeout)
+		time.Sleep(3 * faultGrace)
 		restarted.wantWorking()
 		b.with(func() {
 			if b.used() < whole-100 { // the records have changed
@@ -110,7 +110,7 @@ func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
 		first.wantProblems()
 
 		wantError(t, "an upload that does not fit", first.allowUpload(testBallast), nil)
-		time.Sleep(3 * timeout)
+		time.Sleep(3 * faultGrace)
 		first.wantProblems("bucket_full")
 		second.wantProblems("bucket_full")
 	})

@@ -9,18 +9,18 @@ import (
 	"time"
 )
 
-// What a bucket can say for certain. Any other error decides nothing.
+// These errors are definite answers about an object. Any other error says nothing about it.
 var (
 	ErrMissing  = errors.New("no such object")
 	ErrExists   = errors.New("the object already exists")
 	ErrMismatch = errors.New("the object does not have the declared size and checksum")
 )
 
-// What can be wrong with a bucket. None of these says what became of an object.
+// These errors describe a problem with the bucket. None of them says what became of an object.
 var (
 	ErrFull   = errors.New("the bucket is full")
 	ErrRegion = errors.New("wrong region")
-	// ErrUnfit means that the bucket does not do what Tidemark's safety rests on.
+	// ErrUnfit means that the bucket lacks a behaviour on which Tidemark's safety depends.
 	ErrUnfit = errors.New("the bucket is unfit")
 	// ErrVersioned is also what a write or deletion returns if its reply shows
 	// versioning. Such a deletion frees nothing, and Ceph ignores such a write's condition.
@@ -74,9 +74,9 @@ type Bucket interface {
 	// The data of an empty object is not nil.
 	Read(ctx context.Context, key string) (data []byte, version string, err error)
 
-	// Replace overwrites a small object if it still has the version that Read
-	// returned. No error says whether the write took effect, so read again.
-	// A version may be a hash of the bytes, so never write the same bytes twice.
+	// Replace overwrites a small object if it still has the version that Read returned. After any
+	// error the write may or may not have taken effect, so read again. A version may be a hash of
+	// the bytes, so never write the same bytes twice.
 	Replace(ctx context.Context, key string, data []byte, version string) error
 
 	// Verify returns nil if the object is durably there with this size and
@@ -101,8 +101,8 @@ type Bucket interface {
 	// List returns the next keys under a prefix after a key, in order.
 	List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error)
 
-	// PresignPut allows one create-only upload of exactly these bytes.
-	// Neither of these two uses the network.
+	// PresignPut allows one create-only upload of exactly these bytes. Neither it nor PresignGet
+	// uses the network.
 	PresignPut(key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
 	PresignGet(key string, valid time.Duration) (Transfer, error)
 }

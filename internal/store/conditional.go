@@ -75,7 +75,7 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 	return s.failed("replace", key, errStale)
 }
 
-// put goes past the client, which puts quotes around every ETag.
+// put sends a PUT without the S3 client library, because that puts quotes around every ETag.
 func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) error {
 	sum := md5.Sum(data) // the one checksum that every store checks
 	headers["Content-Md5"] = base64.StdEncoding.EncodeToString(sum[:])
@@ -102,10 +102,11 @@ func (s *s3) put(ctx context.Context, key string, data []byte, headers map[strin
 	return parseRefusal(resp.StatusCode, reply)
 }
 
-// parseRefusal makes the client's kind of error from a reply that went past the client.
+// parseRefusal builds the S3 client library's error type from a reply to a request that bypassed
+// the library.
 func parseRefusal(status int, reply []byte) minio.ErrorResponse {
 	refusal := minio.ErrorResponse{StatusCode: status}
-	_ = xml.Unmarshal(reply, &refusal) // the status is enough
+	_ = xml.Unmarshal(reply, &refusal) // without a body, the status is enough
 	refusal.Message = strings.TrimSpace(fmt.Sprintf("status %d %s %s", status, refusal.Code, refusal.Message))
 	return refusal
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	fetchTimeout = 10 * time.Second
-	// leastRefresh is the least time between two fetches, whatever became of the first.
+	// leastRefresh is the minimum time between two fetches, whether or not the first succeeded.
 	leastRefresh = time.Second
 	// rereadEvery is for credentials that state no expiry. They come from a file, which
 	// another program may rewrite at any time.
@@ -33,12 +33,13 @@ type Session struct {
 	RefreshError error
 }
 
-// credentialCache has the keys with which a bucket's requests are signed. It fetches the
-// next ones in the background when half of their life has passed, so no call waits for
-// them but the very first.
+// credentialCache has the keys with which a bucket's requests are signed. It fetches the next ones
+// in the background when half of their life has passed, so no call waits for them except the very
+// first.
 type credentialCache struct {
 	fetch func(context.Context) (aws.Credentials, error)
-	// clockOffset is how far the system's clock is ahead of the store's, by which they expire.
+	// clockOffset is how far the system's clock is ahead of the store's. Credentials expire by the
+	// store's clock.
 	clockOffset func() time.Duration
 
 	first      sync.Once
@@ -63,8 +64,9 @@ func newCredentialCache(c config.Store, region string, clockOffset func() time.D
 		return cache
 	}
 	cache.fetch = func(ctx context.Context) (aws.Credentials, error) {
-		// Loading it all again reads the files again, and passes the SDK's own cache, which
-		// would keep a session until its last minutes. With no window, the expiry is the real one.
+		// Loading the whole configuration again rereads the files. It also bypasses the SDK's own
+		// cache, which would keep a session until its last minutes. A window of 0 makes the SDK
+		// report the real expiry time.
 		chain, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithDefaultRegion(region), awsconfig.WithLogger(logging.Nop{}),
 			awsconfig.WithCredentialsCacheOptions(func(o *aws.CredentialsCacheOptions) { o.ExpiryWindow = 0 }))
 		if err != nil {
@@ -110,7 +112,8 @@ func (c *credentialCache) refresh() {
 	c.latest.Store(next)
 }
 
-// timeLeft goes by this machine's clock or by the store's, whichever is ahead.
+// timeLeft returns the time until the credentials expire, by this machine's clock or by the
+// store's, whichever is ahead.
 func (c *credentialCache) timeLeft(credentials *aws.Credentials) time.Duration {
 	if !credentials.CanExpire {
 		return TransferLife
@@ -118,8 +121,8 @@ func (c *credentialCache) timeLeft(credentials *aws.Credentials) time.Duration {
 	return time.Until(credentials.Expires) + min(c.clockOffset(), 0)
 }
 
-// get returns the last credentials even if they seem to have expired. The store decides
-// that, and AWS honours an instance's for longer while it cannot issue new ones.
+// get returns the last credentials even if they seem to have expired. The store decides that, and
+// AWS honours an instance's credentials for longer while it cannot issue new ones.
 func (c *credentialCache) get() (*aws.Credentials, error) {
 	latest := c.current()
 	if latest.credentials == nil {
@@ -153,5 +156,5 @@ func (c *credentialCache) RetrieveWithCredContext(*miniocredentials.CredContext)
 	return c.Retrieve()
 }
 
-// IsExpired keeps the client from making a copy of its own.
+// IsExpired always returns true, so that the S3 client does not cache the credentials itself.
 func (c *credentialCache) IsExpired() bool { return true }

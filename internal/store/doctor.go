@@ -32,8 +32,8 @@ type examination struct {
 	sum        [32]byte
 }
 
-// Examine tries all that Tidemark relies on in a bucket. If hosts is not nil,
-// it is the hosts' own way to the bucket, which must not let them do harm.
+// Examine tests everything that Tidemark relies on in a bucket. If hosts is not nil, it has the
+// hosts' own credentials for the bucket, and Examine checks that those cannot delete or overwrite.
 func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding {
 	bucket, err := NewS3(c)
 	if err != nil {
@@ -67,7 +67,7 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 	return append(findings, Finding{"nodes can delete", e.deletes(ctx, probe.key)})
 }
 
-// send returns no error that has the URL, because a presigned one is a secret.
+// send makes a presigned request. Its errors never include the URL, because that is a secret.
 func send(ctx context.Context, method string, t Transfer, body []byte) (status int, reply []byte, err error) {
 	req, err := http.NewRequestWithContext(ctx, method, t.URL, bytes.NewReader(body))
 	if err != nil {
@@ -85,7 +85,7 @@ func send(ctx context.Context, method string, t Transfer, body []byte) (status i
 	return resp.StatusCode, reply, err
 }
 
-// expect sends a request, and wants one status.
+// expect sends a request, and returns an error unless the reply has the wanted status.
 func expect(ctx context.Context, method string, t Transfer, body []byte, want int) error {
 	status, reply, err := send(ctx, method, t, body)
 	if err == nil && status != want {

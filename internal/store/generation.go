@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Restore hands the repository to a new cluster. Each begins a generation, and
-// only the cluster of the last generation may run. The first cluster's is 0.
+// A Restore hands the repository to a new cluster. Each begins a generation, and only the cluster
+// of the last generation may run. The first cluster has generation 0.
 type Restore struct {
 	Backup   string   `json:"backup"`
 	Founders []string `json:"founders"`
@@ -27,8 +27,8 @@ type Restore struct {
 // Generation returns how many restores came before this cluster.
 func (l *Layers) Generation() int { return l.generation }
 
-// Cluster returns the name by which nodes and disks know that they belong
-// together: the repository's, and after a restore its generation too.
+// Cluster returns the name by which nodes and disks know that they belong together. It is the
+// repository's ID, followed after a restore by the generation.
 func (l *Layers) Cluster() ids.Repository {
 	if l.generation == 0 {
 		return l.repository
@@ -36,10 +36,11 @@ func (l *Layers) Cluster() ids.Repository {
 	return ids.Repository(fmt.Sprintf("%s.%d", l.repository, l.generation))
 }
 
-// NewLayers returns the objects of a Cluster, without asking the buckets.
+// NewLayers returns the Layers for a name that Cluster has returned. It makes no request to the
+// buckets.
 func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
 	repository, suffix, _ := strings.Cut(string(cluster), ".")
-	generation, _ := strconv.Atoi(suffix) // none is 0
+	generation, _ := strconv.Atoi(suffix) // no suffix means generation 0
 	l := &Layers{repository: ids.Repository(repository), generation: generation}
 	l.guard(buckets)
 	return l
@@ -99,8 +100,9 @@ func (l *Layers) CheckGeneration(ctx context.Context) error {
 		ErrForeign, r.Backup, strings.Join(r.Founders, ", "))
 }
 
-// The repository's own objects are in the first bucket, out of the collector's
-// sight. Tidemark overwrites only ownership records, and deletes only old backups.
+// ownKey returns the key of one of the repository's own objects. Those are in the first bucket,
+// under a prefix that the collector never lists. Tidemark overwrites only ownership records and the
+// keyring, and deletes only old backups.
 func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
 
 // CreateOwn stores one of the repository's own objects, unless it exists (ErrExists).
@@ -108,7 +110,7 @@ func (l *Layers) CreateOwn(ctx context.Context, name string, data []byte) error 
 	return l.buckets[0].Create(ctx, l.ownKey(name), data)
 }
 
-// ReadOwn reads one, or fails with ErrMissing.
+// ReadOwn reads one of the repository's own objects, or fails with ErrMissing.
 func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	body, err := l.buckets[0].Open(ctx, l.ownKey(name))
 	if err != nil {
@@ -118,12 +120,13 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	return io.ReadAll(body)
 }
 
-// ListOwn returns what follows a prefix in the names that have it, in order.
+// ListOwn lists the repository's own objects whose names have a prefix, in order. It returns the
+// names without that prefix.
 func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]string, error) {
 	return l.under(ctx, l.ownKey(prefix))
 }
 
-// BackupPrefix starts the names of those that belong to backups.
+// BackupPrefix begins the names of the objects that belong to backups.
 const BackupPrefix = "backups/"
 
 // DeleteBackups deletes objects by what follows BackupPrefix in their names,

@@ -15,9 +15,9 @@ import (
 // errUnchecked is a guard's state until its first check has an outcome.
 var errUnchecked = errors.New("its marker and its conditional writes have not been checked yet")
 
-// A guard stands between Layers and one of its buckets, so that no caller can
-// forget what the node knows about that bucket. Its refusals decide nothing, and
-// the call can be repeated.
+// A guard wraps one of the buckets of a Layers, and refuses the calls that are unsafe given what
+// the node knows about that bucket. That way no caller can forget to check. A refusal says nothing
+// about the object, and the call can be repeated later.
 //
 //   - Until all the buckets have been checked, it allows only download URLs and
 //     reads of Tidemark's own objects. The wrong bucket would confirm every
@@ -33,7 +33,7 @@ type guard struct {
 	layers *Layers
 	index  int
 
-	unchecked fault // why the bucket is not known to be the right one, and fit
+	unchecked fault // why the bucket is not yet known to be the right one, and fit for use
 	unfit     fault // an ErrUnfit
 	silent    fault // why the last poll got no answer
 	unmarked  fault // the last poll found no marker
@@ -43,7 +43,7 @@ type guard struct {
 	deletes    hedger
 }
 
-// A fault is an error that lasts, and when it began. It is safe for concurrent use.
+// A fault is an ongoing error, with the time at which it began. It is safe for concurrent use.
 type fault struct {
 	mu    sync.Mutex
 	cause error
@@ -62,7 +62,7 @@ func (f *fault) set(cause error) {
 
 func (f *fault) err() error { return f.after(0) }
 
-// after returns the cause if the fault has lasted for so long.
+// after returns the cause if the fault has lasted for at least d, and otherwise nil.
 func (f *fault) after(d time.Duration) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -85,8 +85,9 @@ func (l *Layers) guard(buckets []Bucket) {
 
 func (g *guard) name() string { return fmt.Sprint("store ", g.index+1) }
 
-// refuse keeps only the text of a cause, which may wrap an error that would
-// decide something, such as ErrMissing.
+// refuse returns the error for a refused call. It keeps only the text of the cause, because the
+// cause may wrap an error such as ErrMissing, which the caller would take as an answer about its
+// own object.
 func (g *guard) refuse(cause error) error {
 	if cause == nil {
 		return nil
@@ -136,7 +137,7 @@ func (g *guard) mayUpload() error {
 	return nil
 }
 
-// mayRely says whether the bucket's answer to a condition or a deletion can be trusted.
+// mayRely returns nil if the bucket can be trusted to honour conditional writes and deletions.
 func (g *guard) mayRely() error {
 	if err := g.layers.mayUseLayers(); err != nil {
 		return err
@@ -144,9 +145,9 @@ func (g *guard) mayRely() error {
 	return g.refuse(g.unfit.err())
 }
 
-// mayClaim is mayRely for ownership records and claims, without which a shard that has
-// started cold grants nothing. They are the same in every bucket, so they can do without
-// the marker, which says in which order the buckets come.
+// mayClaim is a looser mayRely for ownership records and claims of IDs, without which a shard
+// grants nothing after a cold start. Those objects are the same in every bucket, so they can be
+// written even if the marker, which records the order of the buckets, is missing.
 func (g *guard) mayClaim() error {
 	for _, other := range g.layers.guards {
 		cause := other.unchecked.err()
@@ -157,7 +158,7 @@ func (g *guard) mayClaim() error {
 	return g.refuse(g.unfit.err())
 }
 
-// notice learns from any reply that the bucket has become unfit.
+// notice records that the bucket has become unfit, if err says so. It returns err unchanged.
 func (g *guard) notice(err error) error {
 	if errors.Is(err, ErrUnfit) {
 		g.unfit.set(err)
@@ -167,8 +168,8 @@ func (g *guard) notice(err error) error {
 
 func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 	create := func() error { return g.notice(g.Bucket.Create(ctx, key, data)) }
-	// It does no harm if a backup or a revocation is written twice, so they go
-	// on in a bucket that is unfit.
+	// It does no harm if a backup or a revocation is written twice, so they are still allowed in a
+	// bucket that is unfit.
 	switch {
 	case strings.HasPrefix(key, g.layers.ownKey(BackupPrefix)):
 		if err := g.mayUpload(); err != nil {

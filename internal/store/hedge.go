@@ -6,15 +6,15 @@ import (
 	"time"
 )
 
-// A hedger sends a request again when its reply is late, and takes whichever reply
-// comes first. A reply that is lost in silence then costs a few usual round trips,
-// and not a timeout. It is only for requests that may safely be repeated.
+// A hedger sends a request again when its reply is late, and takes whichever reply comes first. A
+// lost reply then costs a few normal round trips instead of a timeout. It is only for requests that
+// may safely be repeated.
 type hedger struct {
 	usual atomic.Int64 // a moving average of how long replies have taken
 }
 
 const (
-	// A reply is late after this many times the usual wait, or after leastTimeout.
+	// A reply is late after this many times the usual wait, but never before leastTimeout.
 	lateFactor   = 4
 	leastTimeout = 50 * time.Millisecond
 	// firstTimeout is used until some reply has come.

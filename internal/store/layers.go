@@ -20,8 +20,8 @@ const TransferLife = time.Hour
 // leastRenewal keeps hosts from asking all the time while a session is running out.
 const leastRenewal = time.Second
 
-// Layers is one repository's objects, over all its buckets. It is the only
-// part of a node that can delete, and it wants proof (I6).
+// Layers is one repository's objects, over all its buckets. It is the only part of a node that can
+// delete, and it deletes only layers for which it is given a catalog.Doomed (I6).
 type Layers struct {
 	repository ids.Repository
 	generation int
@@ -92,8 +92,8 @@ func (l *Layers) Exists(ctx context.Context, id ids.Layer) (bool, error) {
 	return false, nil
 }
 
-// findKeys is for a layer that has no row to say how many objects it has. It
-// returns the first key, and any other that the bucket lists.
+// findKeys finds the keys of a layer that has no row to say how many objects it has. It returns the
+// first key, and any other that the bucket lists.
 func (l *Layers) findKeys(ctx context.Context, id ids.Layer) ([]string, error) {
 	keys := []string{l.Key(id)}
 	for after := ""; ; {
@@ -130,7 +130,7 @@ func (l *Layers) keysOf(ctx context.Context, d catalog.Doomed) ([]string, error)
 func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, failed error) {
 	keys := make([][]string, len(doomed))
 	errs := make([]error, len(doomed))
-	together(len(doomed), func(i int) { keys[i], errs[i] = l.keysOf(ctx, doomed[i]) })
+	inParallel(len(doomed), func(i int) { keys[i], errs[i] = l.keysOf(ctx, doomed[i]) })
 
 	// Each bucket gets its keys in batches. A key's owner is its layer's index in doomed.
 	batches := make([]struct {
@@ -142,7 +142,7 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 		b.keys = append(b.keys, keys[i]...)
 		b.owners = append(b.owners, slices.Repeat([]int{i}, len(keys[i]))...)
 	}
-	together(len(batches), func(bucket int) {
+	inParallel(len(batches), func(bucket int) {
 		b := batches[bucket]
 		var answers []error
 		for some := range slices.Chunk(b.keys, pageSize) {
@@ -172,9 +172,8 @@ type Listed struct {
 	Size, Written int64
 }
 
-// List returns the next layers of one shard and spread after a serial, in
-// order. It skips keys that are not this repository's layers, and returns
-// nothing only at the end.
+// List returns the next layers of one shard and hash prefix after a serial, in order. It skips keys
+// that are not this repository's layers, and returns nothing only at the end.
 func (l *Layers) List(ctx context.Context, after ids.Layer, hashPrefix int) (listed []Listed, more bool, err error) {
 	prefix := l.repository.Prefix(after.Shard, hashPrefix)
 	// This sorts after every key of that layer, and before those of the next.
@@ -215,11 +214,12 @@ func (l *Layers) addListed(listed []Listed, objects []Object) []Listed {
 	return listed
 }
 
-// together calls f for 0 to n-1, up to maxRequests at a time.
-func together(n int, f func(i int)) { sideBySide(n, maxRequests, f) }
+// inParallel calls f for 0 to n-1, up to maxRequests at a time.
+func inParallel(n int, f func(i int)) { inParallelUpTo(n, maxRequests, f) }
 
-// sideBySide calls f for 0 to n-1, up to limit at a time. One of the callers is this goroutine.
-func sideBySide(n, limit int, f func(i int)) {
+// inParallelUpTo calls f for 0 to n-1, up to limit at a time. The calling goroutine does some of
+// the work.
+func inParallelUpTo(n, limit int, f func(i int)) {
 	var taken atomic.Int64
 	work := func() {
 		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {

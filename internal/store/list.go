@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Cursor is a place in the listing of one shard and spread.
+// A Cursor is a place in the listing of one shard and hash prefix.
 type Cursor struct {
 	After      ids.Layer
 	HashPrefix int
@@ -21,12 +21,12 @@ type Listing struct {
 	Err    error
 }
 
-// ListEach is List for several cursors side by side. It repeats a request that fails,
-// with pauses, because a store that is asked for many pages often says to slow down.
+// ListEach is List for several cursors in parallel. It repeats a request that fails, with pauses,
+// because a store that is asked for many pages often says to slow down.
 func (l *Layers) ListEach(ctx context.Context, from []Cursor) []Listing {
 	const firstPause, lastPause = 100 * time.Millisecond, time.Second
 	pages := make([]Listing, len(from))
-	together(len(from), func(i int) {
+	inParallel(len(from), func(i int) {
 		page := &pages[i]
 		for pause := firstPause; ; pause *= 2 {
 			page.Listed, page.More, page.Err = l.List(ctx, from[i].After, from[i].HashPrefix)

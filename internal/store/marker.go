@@ -19,7 +19,7 @@ import (
 // a mistake in its config would seal and delete layers in the wrong place.
 const markerKey = ownPrefix + "repository.json"
 
-// markerFormat is that of repositories with ownership records. Those before had none.
+// markerFormat is the only format that this version reads. Format 1 had no ownership records.
 const markerFormat = 2
 
 type marker struct {
@@ -73,8 +73,9 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 	return layers, nil
 }
 
-// markUnused writes the marker of a bucket that has never had one. A missing
-// marker does not prove that, and the race for it needs create-only writes.
+// markUnused writes the marker of a bucket that has never had one. It first checks that the bucket
+// really is unused, which a missing marker does not prove. It also checks that create-only writes
+// work, because they decide the race between founders.
 func markUnused(ctx context.Context, bucket Bucket, m marker) error {
 	if err := checkUnused(ctx, bucket); err != nil {
 		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
@@ -85,7 +86,7 @@ func markUnused(ctx context.Context, bucket Bucket, m marker) error {
 	return createMarker(ctx, bucket, m)
 }
 
-// createMarker succeeds if somebody else has been quicker.
+// createMarker writes the marker. It also succeeds if somebody else has written one first.
 func createMarker(ctx context.Context, bucket Bucket, m marker) error {
 	m.Format = markerFormat
 	text, _ := json.Marshal(m)
@@ -203,7 +204,8 @@ func RestoreMarkers(ctx context.Context, buckets []Bucket, founders []string) (r
 	return restored, nil
 }
 
-// inferMarker says whose a bucket is, and checks that its layers belong at this place among the buckets.
+// inferMarker works out which repository a bucket belongs to, and checks that its layers fit this
+// position among the buckets.
 func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, error) {
 	users, err := repositoriesIn(ctx, bucket)
 	if err != nil {
@@ -229,8 +231,9 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 	return marker{Repository: users[0], Bucket: index, Buckets: count}, nil
 }
 
-// checkBucketCount asks shard 0's ownership record, if there is one. The layers cannot show
-// that a bucket was left out, because those of the first of two also fit a single one.
+// checkBucketCount compares the number of buckets with shard 0's ownership record, if there is one.
+// The layers alone cannot show that a bucket was left out: the layers in the first of two buckets
+// would also be in place if it were the only one.
 func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Repository, count int) error {
 	text, _, err := bucket.Read(ctx, NewLayers(repository, nil).recordKey(0))
 	if errors.Is(err, ErrMissing) {
@@ -239,7 +242,7 @@ func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Reposit
 	if err != nil {
 		return err
 	}
-	record, _ := recovery.ParseRecord(string(text)) // one that is damaged says nothing
+	record, _ := recovery.ParseRecord(string(text)) // a damaged record is ignored
 	if record.Buckets != 0 && record.Buckets != count {
 		return fmt.Errorf("%w: the repository has %d stores, and the file lists %d; use the stores that the nodes have, in the same order",
 			ErrForeign, record.Buckets, count)
@@ -247,9 +250,10 @@ func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Reposit
 	return nil
 }
 
-// Founded reports whether a shard has served in this generation, which its first
-// ownership record shows. From then on, empty disks mean a loss and not a new shard.
-// A false "no" founds a shard that the record then stops (I13).
+// Founded reports whether a shard has served in this generation, which its first ownership record
+// shows. From then on, empty disks mean that the shard's data was lost, not that the shard is new.
+// If a false 404 makes this return false, a new shard is created, but the record then stops it
+// (I13).
 func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 	records, err := l.ReadRecords(ctx, shard)
 	if err != nil || records[0].Data == nil {

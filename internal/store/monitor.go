@@ -19,16 +19,16 @@ const (
 	// ballast. After a failure it asks again sooner.
 	pollEvery  = 2 * time.Second
 	retryEvery = 250 * time.Millisecond
-	// probeEvery is how often it does what takes writes and listings, which cost more.
+	// probeEvery is how often it runs the checks that need writes and listings, which cost more.
 	probeEvery = time.Minute
 
 	pollTimeout    = 4 * time.Second
 	probeTimeout   = 20 * time.Second
 	ballastTimeout = 5 * time.Minute
 
-	// timeout is how long a fault lasts before it counts. It covers several
-	// polls, so that one lost reply or one false 404 has no effect.
-	timeout = 5 * time.Second
+	// faultGrace is how long a fault must last before it counts. It covers several polls, so that
+	// one lost reply or one false 404 has no effect.
+	faultGrace = 5 * time.Second
 
 	// Stores refuse a signature whose time is off by 15 minutes.
 	clockWarning = 2 * time.Minute
@@ -59,7 +59,8 @@ func (g *guard) check(ctx context.Context) error {
 	return err
 }
 
-// probe leaves the last verdict standing if it cannot run.
+// probe tests the bucket's conditional writes, and records whether it is fit. If the test cannot
+// run, the previous result stays.
 func (g *guard) probe(ctx context.Context) error {
 	p := newProbe(g.Bucket)
 	p.write = g.ballast.withRoom
@@ -76,7 +77,7 @@ func (g *guard) probe(ctx context.Context) error {
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
-		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(timeout), g.unchecked.after(timeout))
+		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(faultGrace), g.unchecked.after(faultGrace))
 		if cause != nil {
 			return g.refuse(cause)
 		}
@@ -100,15 +101,15 @@ type MonitorOptions struct {
 	Health      *health.Registry
 	Log         *slog.Logger
 	BallastSize int64 // in bytes, of one row of each bucket's ballast
-	// CheckedBefore says that an earlier run of the node found the markers at these same
-	// addresses. A bucket that seems empty is then no mistake in its config, and the
-	// store's answers may be false (I13), so the node waits and does not stop.
+	// CheckedBefore says that an earlier run of the node found the markers at these same addresses.
+	// If a bucket now seems empty, that is not a mistake in the configuration, and the store's
+	// answers may be false (I13). So the node waits instead of exiting.
 	CheckedBefore bool
 }
 
-// Monitor checks the buckets, and then keeps looking at them and keeps their
-// ballast, until ctx ends. It returns early only with ErrForeign, if the first
-// check shows that the node was started with the wrong bucket.
+// Monitor checks the buckets, and then keeps polling them and maintains their ballast, until ctx
+// ends. It returns early only with ErrForeign, if the first check shows that the node was started
+// with the wrong bucket.
 func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -146,7 +147,7 @@ func (m *monitor) keepPolling(ctx context.Context) error {
 		}
 		m.report()
 		rest := pollEvery
-		lasting := cmp.Or(m.unfit.err(), m.unmarked.after(timeout))
+		lasting := cmp.Or(m.unfit.err(), m.unmarked.after(faultGrace))
 		if cmp.Or(m.silent.err(), m.unmarked.err(), m.unchecked.err()) != nil && lasting == nil {
 			rest = retryEvery
 		}
@@ -197,7 +198,7 @@ func (m *monitor) pollMarker(ctx context.Context) error {
 		return err
 	}
 	m.unmarked.set(err)
-	if m.probed.IsZero() && m.unmarked.after(timeout) != nil {
+	if m.probed.IsZero() && m.unmarked.after(faultGrace) != nil {
 		return cmp.Or(m.recognise(ctx), err)
 	}
 	return err
@@ -244,13 +245,15 @@ func (m *monitor) keepBallast(ctx context.Context) {
 	}
 }
 
-// suspectQuota tries for itself an upload that has not arrived, and reports whether there was one.
+// suspectQuota checks whether an overdue upload was refused for lack of room, by writing an object
+// of that size itself. It reports whether there was an overdue upload.
 func (m *monitor) suspectQuota(ctx context.Context) bool {
 	size := m.ballast.takeOverdue()
 	if size == 0 {
 		return false
 	}
-	// No more than refill asks for, or the bucket would be full and not full by turns.
+	// Try no more than refill requires. Otherwise the bucket would alternate between full and not
+	// full.
 	_ = m.notice(m.ballast.tryRoom(ctx, min(size, headroom(m.BallastSize))))
 	return true
 }
@@ -282,16 +285,16 @@ func (m *monitor) report() {
 		versioned = unfit
 		unfit = nil
 	}
-	silent := m.silent.after(timeout)
+	silent := m.silent.after(faultGrace)
 	if err := m.unchecked.err(); errors.Is(err, ErrForeign) {
 		foreign = err
 	} else if cmp.Or(m.silent.err(), m.unmarked.err(), m.unfit.err()) == nil {
-		unprobed = m.unchecked.after(timeout)
+		unprobed = m.unchecked.after(faultGrace)
 	}
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
 	m.unrefreshed.set(m.Session().RefreshError)
-	m.problem("store_credentials", m.unrefreshed.after(timeout),
+	m.problem("store_credentials", m.unrefreshed.after(faultGrace),
 		"This node signs with its last credentials until they expire, and then hands its shards over. Check its role, and its way to the metadata service or to STS.")
 	m.problem("store_clock_skew", wrongClock(m, clockWarning),
 		"Set the clock that is wrong. At 15 minutes, the store refuses this node's requests, and its shards go to other nodes.")
@@ -299,7 +302,7 @@ func (m *monitor) report() {
 		"This node writes and deletes nothing until it can probe the bucket. Run tidemark doctor with its config.")
 	m.problem("bucket_foreign", foreign,
 		"This node has stopped writing and deleting. Find out why its store's URL now leads to another bucket, or who replaced the marker.")
-	m.problem("bucket_marker_missing", m.unmarked.after(timeout),
+	m.problem("bucket_marker_missing", m.unmarked.after(faultGrace),
 		"Look for a lifecycle rule that expires objects, and remove it before it takes layers. Then run tidemark doctor --restore-marker, and tidemark fsck.")
 	m.problem("bucket_versioned", versioned,
 		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/how-to/stores.md).")

@@ -202,7 +202,7 @@ func TestAStoreThatMishandlesAConditionIsRefused(t *testing.T) {
 					}
 				}
 				b.with(func() { *flaw(b) = false })
-				time.Sleep(timeout)
+				time.Sleep(faultGrace)
 				running.wantWorking()
 				started.wantWorking()
 			})
@@ -218,7 +218,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 		})
 		wantError(t, "a claim", n.claimSerials(), ErrVersioned)
 		b.with(func() { b.objects["layers/filler"] = []byte("x") })
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		n.wantProblems("bucket_versioned")
 		if n.deleteFrom(0) == nil {
 			t.Error("a deletion counts")
@@ -230,7 +230,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 		})
 		wantError(t, "what needs no condition", errors.Join(n.allowUpload(0), n.Revoke(t.Context(), "x", "y"), n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x"))), nil)
 		b.with(func() { b.versioned = false })
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		n.wantWorking()
 	})
 }
@@ -238,9 +238,9 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
 		b.with(func() { b.down = true })
-		time.Sleep(timeout - time.Second)
+		time.Sleep(faultGrace - time.Second)
 		n.wantUsable(true)
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		n.wantUsable(false)
 		n.wantProblems("store_unreachable")
 		b.with(func() { b.down = false })
@@ -249,7 +249,7 @@ func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
 
 		for offset, usable := range map[time.Duration]bool{3 * time.Minute: true, -3 * time.Minute: true, time.Hour: false, -time.Hour: false} {
 			b.with(func() { b.offset = offset })
-			time.Sleep(timeout)
+			time.Sleep(faultGrace)
 			n.wantProblems("store_clock_skew")
 			n.wantUsable(usable)
 		}
@@ -301,7 +301,7 @@ func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 		if restored, err := RestoreMarkers(t.Context(), []Bucket{first, second}, founders); restored != 2 || err != nil {
 			t.Fatalf("restored %d markers: %v", restored, err)
 		}
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		running.wantWorking()
 		started.wantWorking()
 	})
@@ -317,7 +317,7 @@ func TestTheWrongBucket(t *testing.T) {
 			wantError(t, "starting on "+what, <-n.ended, ErrForeign)
 		}
 		b.with(func() { b.objects = another.objects })
-		time.Sleep(timeout)
+		time.Sleep(faultGrace)
 		running.wantProblems("bucket_foreign")
 		running.wantShut()
 	})

@@ -56,7 +56,8 @@ func (p *presigner) day(date string) *signingDay {
 	return d
 }
 
-// escape spares a layer's key, which needs none, the library's regular expression.
+// escape escapes a key for a URL. A layer's key needs no escaping, so it skips the library's slow
+// regular expression for those.
 func escape(key string) string {
 	if strings.ContainsFunc(key, func(c rune) bool { return (c < '-' || c > '9') && (c < 'a' || c > 'z') }) {
 		return s3utils.EncodePath(key)
@@ -70,8 +71,9 @@ func digest(h hash.Hash, text string) []byte {
 	return h.Sum(nil)
 }
 
-// url covers the headers with the signature, so none can be dropped or changed.
-// Names in the query must begin in lower case, to sort after the signature's own.
+// url returns a presigned URL. The signature covers the headers, so none can be dropped or changed.
+// Names in the query must begin in lower case, so that they sort after the signature's own
+// parameters.
 func (p *presigner) url(now time.Time, method, key string, query url.Values, headers map[string]string, valid time.Duration) string {
 	if method != http.MethodGet || len(query) > 0 || len(headers) > 0 {
 		return p.template(method, query, headers, valid, now).url(key)
@@ -85,7 +87,7 @@ func (p *presigner) url(now time.Time, method, key string, query url.Values, hea
 	return t.url(key)
 }
 
-// A template is all of a signed request but its key.
+// A template has everything of a signed request except its key.
 type template struct {
 	second int64
 	valid  time.Duration

@@ -31,7 +31,8 @@ func newProbe(bucket Bucket) *probe {
 
 // run makes all the checks, and removes the object.
 func (p *probe) run(ctx context.Context) error {
-	// A store need not answer this question, because its replies to the writes show versioning too.
+	// Only a clear answer counts here. The store may refuse this request, since its replies to the
+	// writes below reveal versioning too.
 	if err := p.bucket.CheckVersioning(ctx); errors.Is(err, ErrUnfit) {
 		return err
 	}
@@ -65,8 +66,8 @@ func (p *probe) createOnly(ctx context.Context) error {
 	return err
 }
 
-// ifMatch checks that the object's ETag is accepted once, and only once. A store
-// that refuses every ETag would pass a check of the stale one alone.
+// ifMatch checks that the object's ETag is accepted once, and only once. A store that refuses every
+// ETag would pass a check that tried only the stale one.
 func (p *probe) ifMatch(ctx context.Context) error {
 	_, version, err := p.bucket.Read(ctx, p.key)
 	if err != nil {

@@ -33,9 +33,9 @@ var ErrUnfinished = errors.New("still being read")
 // that began it, because reading a big layer takes longer than any one call.
 // No work is done between calls, so a caller that gives up leaves none behind.
 type reading struct {
-	turn    *semaphore.Weighted // held by the one call that is reading
+	turn    *semaphore.Weighted // a lock, held by the one call that is reading
 	objects []objectReading
-	used    uint64 // when it was last asked for, by the count in readings
+	used    uint64 // the value of readings.uses when it was last asked for
 }
 
 type objectReading struct {
@@ -52,8 +52,8 @@ type readings struct {
 	streams *semaphore.Weighted
 }
 
-// of finds or begins the reading of a layer. To make room, it forgets the
-// reading that has not been asked for for longest.
+// of finds or begins the reading of a layer. To make room, it forgets the least recently used
+// reading.
 func (r *readings) of(id ids.Layer) *reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -100,11 +100,11 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head) err
 	r.keepOnly(heads)
 	before := r.done()
 	errs := make([]error, len(heads))
-	sideBySide(len(heads), maxLayerStreams, func(n int) {
+	inParallelUpTo(len(heads), maxLayerStreams, func(n int) {
 		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n])
 	})
 	if err := clearest(errs); err != nil {
-		if !decides(err) && r.done() > before {
+		if !isDefinite(err) && r.done() > before {
 			return fmt.Errorf("%w, %d of %d bytes so far: %v", ErrUnfinished, r.done(), layer.Spec.Size, err)
 		}
 		return err
@@ -119,7 +119,7 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head) err
 	return nil
 }
 
-// keepOnly starts again with each object that is not the one read so far.
+// keepOnly discards the progress on each object whose ETag has changed.
 func (r *reading) keepOnly(heads []Head) {
 	if len(r.objects) != len(heads) {
 		r.objects = make([]objectReading, len(heads))

@@ -39,7 +39,7 @@ type s3 struct {
 	transport   *datedTransport
 	credentials *credentialCache
 	place       func() (bucketURL, error)
-	presigner   atomic.Pointer[presigner] // that of the latest credentials
+	presigner   atomic.Pointer[presigner] // the presigner for the latest credentials
 	bucket      string
 	prefix      string // of every key; it is empty, or ends with a slash
 	region      string
@@ -90,7 +90,8 @@ func NewS3(c config.Store) (Bucket, error) {
 	return s, nil
 }
 
-// locate has the client sign a URL, because it knows which stores want the bucket in the host's name.
+// locate finds a bucket's URL by having the S3 client sign one, because the client knows which
+// stores want the bucket in the host name.
 func locate(host string, options minio.Options, bucket string) (bucketURL, error) {
 	options.Creds = credentials.NewStaticV4("any", "any", "")
 	client, err := minio.New(host, &options)
@@ -137,7 +138,7 @@ func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
 	return buckets, nil
 }
 
-// failed says which request to which store an error came from.
+// failed adds the request and the store to an error. It returns nil for nil.
 func (s *s3) failed(verb, key string, err error) error {
 	if err == nil {
 		return nil
@@ -243,7 +244,8 @@ func (s *s3) Head(ctx context.Context, key string) (Head, error) {
 
 var askForChecksum = map[string]string{"X-Amz-Checksum-Mode": "ENABLED"}
 
-// head is sent for every layer that is sealed, so it goes past the client, which would double its cost.
+// head sends a HEAD without the S3 client library. One is sent for every layer that is sealed, and
+// the library would double its cost.
 func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
 	t, err := s.presign(http.MethodHead, key, nil, askForChecksum, TransferLife)
 	if err != nil {
@@ -301,7 +303,7 @@ func (s *s3) Delete(ctx context.Context, keys []string) []error {
 	for i, key := range keys {
 		err, mentioned := said[s.prefix+key]
 		if !mentioned {
-			err = errors.Join(errUnmentioned, said[""]) // an unreadable reply is filed under no key
+			err = errors.Join(errUnmentioned, said[""]) // the client reports an unreadable reply under the empty key
 		}
 		errs[i] = s.failed("delete", key, err)
 	}
@@ -339,9 +341,10 @@ func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duratio
 	return s.presign(http.MethodPut, key, nil, headers, valid)
 }
 
-// onlyAnUpload are signed into a host's PUT, so that the host cannot give them other values. Amazon S3 refuses
-// X-Amz headers that are not signed, but Ceph obeys them. A host could then add X-Amz-Copy-Source and X-Amz-Acl,
-// and read any object that the nodes can. A plain PUT ignores the range and the condition, and no copy passes them.
+// onlyAnUpload are headers that are signed into a host's PUT, so that the host cannot give them
+// other values. Amazon S3 refuses X-Amz headers that are not signed, but Ceph obeys them. A host
+// could then add X-Amz-Copy-Source and X-Amz-Acl, and read any object that the nodes can. A plain
+// PUT ignores the range and the condition, and they make any copy fail.
 var onlyAnUpload = map[string]string{
 	"X-Amz-Acl":                  "private",
 	"X-Amz-Copy-Source-If-Match": "none",

@@ -37,10 +37,10 @@ var lookups = map[string]minio.BucketLookupType{
 	config.AddressingVirtualHosted: minio.BucketLookupDNS,
 }
 
-// errGoogle is from Google's documents. Tidemark was never run there.
+// errGoogle is based on Google's documentation. Tidemark has never been run there.
 var errGoogle = fmt.Errorf("%w: Google Cloud Storage wants x-goog-if-generation-match in place of If-Match and If-None-Match, which Tidemark does not send", ErrUnfit)
 
-// classify marks the refusals that callers act on.
+// classify wraps the store's errors that callers act on in ErrFull or ErrRegion.
 func (s *s3) classify(err error) error {
 	reply := minio.ToErrorResponse(err)
 	switch {
@@ -85,8 +85,8 @@ func (s *s3) signingTime() time.Time {
 	return time.Now().Add(-offset)
 }
 
-// CheckVersioning accepts suspended versioning beside a rule that removes the old
-// versions, because a bucket that was once versioned can never go back.
+// CheckVersioning implements Bucket. It accepts suspended versioning if a lifecycle rule removes
+// the old versions, because a bucket that was once versioned can never be made unversioned.
 func (s *s3) CheckVersioning(ctx context.Context) error {
 	versioning, err := s.core.GetBucketVersioning(ctx, s.bucket)
 	if err != nil {
@@ -119,7 +119,8 @@ func versioned(version string) error {
 	return ErrVersioned
 }
 
-// deleted returns nil if an entry in the reply to a deletion means that the bytes are going.
+// deleted returns nil if an entry in the reply to a deletion means that the bytes will really be
+// freed.
 func (s *s3) deleted(result minio.RemoveObjectResult) error {
 	if result.DeleteMarker && !s.suspended.Load() {
 		return ErrVersioned

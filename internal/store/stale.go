@@ -14,15 +14,15 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A copy of a bucket has the same marker as the original. What gives it away is an
-// ownership record that is older than one which its shard has seen confirmed (I15).
-// Layers that were stored in the copy would be lost to every other node.
+// A copy of a bucket has the same marker as the original. It can be recognised by an ownership
+// record that is older than one whose write the shard has seen confirmed (I15). Layers that were
+// stored in the copy would be lost to every other node.
 
 var errBucketIsCopy = errors.New("a bucket of this node lacks an ownership record that was confirmed, so it is a copy or has been rolled back")
 
 // staleRecords are the records that shards have found stale while they ran on this node.
 type staleRecords struct {
-	any atomic.Bool // spares each upload the lock
+	any atomic.Bool // lets each upload skip the lock
 
 	mu      sync.Mutex
 	byShard map[ids.Shard][]Record
@@ -51,9 +51,9 @@ func (l *Layers) NoteStale(shard ids.Shard, read []Record) {
 	s.any.Store(len(s.byShard) > 0)
 }
 
-// watchStaleRecords reports them, and looks for their end. A node with such a record
-// hands its shards over, so it could not learn from a shard that an operator has
-// finished the copy or has taken the bucket over.
+// watchStaleRecords reports stale records as a problem, and polls the buckets to see when they have
+// been replaced. A node with a stale record hands its shards over, so it has no shard from which to
+// learn that an operator has finished the copy or taken the bucket over.
 func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registry) {
 	const kind = "bucket_stale"
 	for clock.Sleep(ctx, retryEvery) {

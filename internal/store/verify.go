@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxRequests is how many requests one call sends to the store side by side.
+	// maxRequests is how many requests one call sends to the store in parallel.
 	maxRequests = 256
 	// tailSize is how much of the end of each object ReadTails reads.
 	tailSize = 4 << 10
@@ -71,7 +71,7 @@ func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool)
 			read = append(read, i)
 		}
 	}
-	together(len(read), func(k int) {
+	inParallel(len(read), func(k int) {
 		i := read[k]
 		answers[i] = l.read(ctx, layers[i], heads[i])
 	})
@@ -131,8 +131,8 @@ func layerChecksum(spec schema.Spec, sums [][sha256.Size]byte) [sha256.Size]byte
 	return parts.Join(sums)
 }
 
-// eachObject calls check for object n of layer i, side by side, for all the
-// layers whose answer is still nil. It then sets those answers.
+// eachObject calls check for object n of layer i, in parallel, for all the layers whose answer is
+// still nil. It then sets those answers.
 func eachObject(layers []schema.Layer, answers []error, check func(i, n int) error) {
 	type object struct{ layer, n int }
 	var objects []object
@@ -145,7 +145,7 @@ func eachObject(layers []schema.Layer, answers []error, check func(i, n int) err
 			objects = append(objects, object{i, n})
 		}
 	}
-	together(len(objects), func(k int) {
+	inParallel(len(objects), func(k int) {
 		o := objects[k]
 		errs[o.layer][o.n] = check(o.layer, o.n)
 	})
@@ -156,9 +156,9 @@ func eachObject(layers []schema.Layer, answers []error, check func(i, n int) err
 	}
 }
 
-// clearest returns one of the errors, and prefers one that decides.
+// clearest returns one of the errors, and prefers a definite one (see isDefinite).
 func clearest(errs []error) error {
-	if i := slices.IndexFunc(errs, decides); i >= 0 {
+	if i := slices.IndexFunc(errs, isDefinite); i >= 0 {
 		return errs[i]
 	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
@@ -167,15 +167,15 @@ func clearest(errs []error) error {
 	return nil
 }
 
-// decides reports whether an error says that a layer is not stored as it was declared.
-func decides(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) }
+// isDefinite reports whether an error proves that a layer is not stored as it was declared.
+func isDefinite(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) }
 
 // judge turns each clear answer into a verdict.
 func judge(layers []schema.Layer, answers []error) (catalog.Verdicts, error) {
 	verdicts := make(catalog.Verdicts, len(layers))
 	var unclear error
 	for i, err := range answers {
-		if err == nil || decides(err) {
+		if err == nil || isDefinite(err) {
 			verdicts[layers[i].ID] = err == nil
 		} else if !errors.Is(unclear, ErrUnfinished) { // the caller should learn of any progress
 			unclear = fmt.Errorf("layer %v: %w", layers[i].ID, err)

@@ -17,11 +17,12 @@ const (
 // A Backoff paces the retries of one request. Its zero value is ready.
 type Backoff struct{ step time.Duration }
 
-// Lengthen doubles the next wait, for when retries themselves add to the trouble.
+// Lengthen doubles the next wait. Use it when the retries themselves add to the problem, as in an
+// overload.
 func (b *Backoff) Lengthen() { b.step *= 2 }
 
-// Wait sleeps for a random time, or until ctx ends. The time grows by half
-// and not twofold, so that a request notices soon when an election is over.
+// Wait sleeps for a random time, or until ctx ends. The time grows by a factor of 1.5 rather than
+// 2, so that a request notices soon when an election is over.
 func (b *Backoff) Wait(ctx context.Context) error {
 	b.step = min(max(b.step+b.step/2, first), longest)
 	clock.Sleep(ctx, b.step/2+rand.N(b.step/2))

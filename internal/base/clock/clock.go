@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A Clock has two hands. Only the monotonic one can be trusted.
+// A Clock gives the wall time and the monotonic time. Only the monotonic time can be trusted.
 type Clock interface {
 	Wall() time.Time
 	// Monotonic returns the time since some fixed moment.

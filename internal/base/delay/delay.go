@@ -1,6 +1,6 @@
-// Package delay measures how long work that goes on all the time keeps its callers
-// waiting, in a way that follows a lasting change within a second or two and
-// ignores a single stall. journal/slow-machines.md has the reasons.
+// Package delay measures how long a continuously running task, such as committing, keeps its
+// callers waiting. The measure follows a lasting change within a second or two, and ignores a
+// single stall. journal/slow-machines.md has the reasons.
 package delay
 
 import (
@@ -11,7 +11,8 @@ import (
 // Period is how often a Stopwatch is read and an Average is fed.
 const Period = 250 * time.Millisecond
 
-// A round that has not ended after longest is counted, and no longer waited for.
+// If a round of work has lasted for longest, it is counted as it stands, and the Stopwatch starts
+// to time a new one.
 const longest = time.Second
 
 // Rounds sums up the rounds of work in one Period.
@@ -32,10 +33,9 @@ func (r *Rounds) Merge(other Rounds) {
 	r.squares += other.squares
 }
 
-// Met returns the length of the round that a caller meets on average, or 0 if there
-// was none. More callers arrive during a long round than during a short one, so each
-// round is weighted by its length. A plain mean would hide one stall behind the
-// hundred quick rounds beside it.
+// Met returns the average length of the round that a caller arrives in, or 0 if there were no
+// rounds. More callers arrive during a long round than during a short one, so each round is
+// weighted by its length. A plain mean would hide one stall among a hundred quick rounds.
 func (r Rounds) Met() time.Duration {
 	if r.seconds == 0 {
 		return 0
@@ -43,7 +43,7 @@ func (r Rounds) Met() time.Duration {
 	return time.Duration(r.squares / r.seconds * float64(time.Second))
 }
 
-// A Stopwatch times one round at a time, of work that is numbered in rising order.
+// A Stopwatch times one round of work at a time. The caller numbers the rounds in increasing order.
 // Its zero value is ready, and it is safe for concurrent use.
 type Stopwatch struct {
 	mu      sync.Mutex
@@ -90,10 +90,10 @@ func (s *Stopwatch) Read(now time.Time) Rounds {
 }
 
 const (
-	// An Average moves this fraction of the way to each new value.
+	// An Average moves 1/weight of the way towards each new value.
 	weight = 8
-	// A value counts as at most surprise times the average, or as that many
-	// times ordinary. So one stall raises the average little, however long it is.
+	// A new value is capped at surprise times the average, where an average below ordinary counts
+	// as ordinary. So one stall raises the average only a little, however long it is.
 	surprise = 3
 	ordinary = 10 * time.Millisecond
 )

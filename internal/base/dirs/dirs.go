@@ -12,8 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// Lock makes a directory if need be, and keeps others out of it until the
-// returned file is closed. Its error says that rival has the directory.
+// Lock creates a directory if necessary, and locks it until the returned file is closed. If it is
+// already locked, the error says that it is in use by rival, such as "another store".
 func Lock(path, rival string) (*os.File, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -78,10 +78,11 @@ func Make(dir string) error {
 	return Sync(filepath.Dir(dir))
 }
 
-// Remove deletes a file durably, and keeps it open until then. On a file system with no
-// journal, a power cut could otherwise bring the name back, and have it lead to another
-// file that has been given the same inode. It could also bring the inode back with blocks
-// that another file has taken, and fsck may then delete that other file.
+// Remove deletes a file durably, and keeps the file open until the deletion is synced, so that its
+// inode and blocks are not reused before then. On a file system with no journal, a power cut could
+// otherwise bring the name back and have it point to another file that has been given the same
+// inode. It could also bring the inode back with blocks that another file has taken, and fsck may
+// then delete that other file.
 func Remove(path string) error {
 	file, err := os.Open(path)
 	if err != nil {

@@ -1,10 +1,10 @@
 // Package heap decides when a node's Go heap is collected.
 //
-// Left to itself, Go begins a collection at the last moment, and makes every goroutine
-// that allocates help until it is over. On a node that stops all grants for tens of
-// milliseconds. Under a memory limit it also collects without pause once an overload has
-// filled the heap with waiting calls, which makes the overload worse. So the node begins each
-// collection itself, long before Go would (journal/garbage-collection.md).
+// By default, Go begins a collection at the last moment, and makes every goroutine that allocates
+// assist it until it is over. On a node, that stops all grants for tens of milliseconds. Under a
+// memory limit it also collects without pause once an overload has filled the heap with waiting
+// calls, which makes the overload worse. So the node begins each collection itself, long before Go
+// would (journal/garbage-collection.md).
 package heap
 
 import (
@@ -18,13 +18,15 @@ import (
 const (
 	lookEvery = 50 * time.Millisecond
 	// Between collections, the heap grows by at least half of what is live, and by at most
-	// mostGrowth times that. So a small node stays small, and a full one is not collected all the time.
+	// mostGrowth times what is live. So a small node stays small, and a full one is not collected
+	// all the time.
 	mostGrowth = 4
-	// smallest is what the live heap counts as when there is less.
+	// A live heap that is smaller than this is treated as if it had this size.
 	smallest = 16 << 20
 )
 
-// Keep keeps the heap under budget bytes until ctx ends, or as near to that as what is live allows.
+// Keep keeps the heap under budget bytes until ctx ends, or as near to that as the live data
+// allows.
 func Keep(ctx context.Context, budget uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
@@ -35,7 +37,8 @@ func Keep(ctx context.Context, budget uint64) {
 		live := samples[0].Value.Uint64()
 		used := samples[1].Value.Uint64()
 		growth := allowedGrowth(live, budget)
-		// Go's own goal is twice as far away. It matters only if this loop is too slow.
+		// Set Go's own trigger at twice our allowed growth. It matters only if this loop is too
+		// slow.
 		if wanted := int(200 * growth / max(live, smallest/4)); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)

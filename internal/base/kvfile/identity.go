@@ -10,13 +10,14 @@ import (
 	"syscall"
 )
 
-// identityKey is that of the line which has the ledger's ID, and the place where it is valid.
+// identityKey is the key of the entry that has the file's ID, and the location for which that ID is
+// valid.
 const identityKey = "@identity"
 
-// ID returns a name that the ledger keeps for as long as it is the same file in
-// the same boot of the same machine. Only then does its lock prove that earlier
-// writers are dead. A copy gets a new ID. So does a file after a reboot, because
-// nothing tells that from the boot of a cloned disk.
+// ID returns a name that stays the same for as long as this is the same file in the same boot of
+// the same machine. Only then does holding the lock prove that earlier writers are dead. A copy of
+// the file gets a new ID. So does the file after a reboot, because a reboot cannot be told apart
+// from the boot of a cloned disk.
 func (l *File) ID() string { return l.id }
 
 // BootID names this boot of the machine. It is empty if the system has no such name.
@@ -54,7 +55,7 @@ func (l *File) identify() error {
 		return err
 	}
 	if _, err := l.file.Write(line); err != nil {
-		l.suspect = true // so the next Sync writes the file anew, or says why it cannot
+		l.suspect = true // the next Sync will rewrite the file, or report why it cannot
 	}
 	return nil
 }

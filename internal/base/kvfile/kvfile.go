@@ -1,8 +1,8 @@
-// Package kvfile keeps a small map in one append-only file, for one process at
-// a time. It is what the SDK's journal is written in.
+// Package kvfile keeps a small map in one append-only file, for one process at a time. The SDK's
+// token journal is stored in one.
 //
-// A change is a line: a checksum, a key, and the value or nothing. Each starts
-// with its own newline, so a torn write spoils no line but itself.
+// Each change is a line with a checksum, a key, and the value or nothing. A line starts with a
+// newline rather than ending with one, so a torn write damages only its own line.
 package kvfile
 
 import (
@@ -39,7 +39,7 @@ type File struct {
 	changes int64
 	synced  int64 // the last change that is durable
 	syncing bool
-	idle    sync.Cond // a sync has ended
+	idle    sync.Cond // signalled when a sync ends
 	lines   int
 	suspect bool // a write or a sync failed, so the file may lack any change
 }
@@ -85,8 +85,8 @@ func (l *File) load(data []byte) {
 	}
 }
 
-// lock tries again if the file's last owner removed or replaced it just as it
-// was being opened.
+// lock opens and locks the file at path. It tries again if the file's last owner removed or
+// replaced it just as it was being opened.
 func lock(path string) (*os.File, error) {
 	for {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
@@ -141,8 +141,8 @@ func (l *File) Has(key string) bool {
 	return l.entries[key] != nil
 }
 
-// Set changes an entry, or removes it if value is nil. The change outlives the
-// process at once, and a power cut after Sync, which also reports its errors.
+// Set changes an entry, or removes it if value is nil. The change survives a crash of the process
+// at once, but survives a power cut only after Sync. If the write fails, Sync deals with that.
 func (l *File) Set(key string, value []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

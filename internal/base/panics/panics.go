@@ -1,5 +1,5 @@
-// Package panics turns a panic into an error. A request that meets a bug is
-// retried on every node in turn, so a crash would take the whole cluster down.
+// Package panics turns a panic into an error. A request that triggers a bug is retried on every
+// node in turn, so a crash would take the whole cluster down.
 package panics
 
 import (
@@ -29,8 +29,8 @@ func Recover(in string, err *error) {
 	}
 }
 
-// Error logs a value that recover has just returned, with its stack. The error
-// leaves the value out, because it goes to a caller who may not see such data.
+// Error logs a value that recover has just returned, with its stack. The error leaves the value
+// out, because it goes to a caller who may not be allowed to see the data in it.
 func Error(in string, value any) error {
 	slog.Error("recovered from a panic", "in", in, "panic", value, "stack", string(debug.Stack()))
 	last.Store(&Panic{In: in, When: time.Now()})

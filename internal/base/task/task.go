@@ -26,7 +26,7 @@ type Notifier chan struct{}
 // NewNotifier returns a notifier with no notification pending.
 func NewNotifier() Notifier { return make(Notifier, 1) }
 
-// Notify never blocks.
+// Notify wakes the task, or ends its next wait early. It never blocks.
 func (b Notifier) Notify() {
 	select {
 	case b <- struct{}{}:
@@ -49,7 +49,8 @@ func Run(ctx context.Context, log *slog.Logger, tasks []Task) {
 	wg.Wait()
 }
 
-// step survives a panic. A row that causes one would cause it on the next leader too.
+// step runs one step, and turns a panic into an error. Crashing would not help, because a row that
+// causes a panic would cause it on the next leader too.
 func (c Task) step(ctx context.Context) (interval time.Duration, err error) {
 	defer panics.Recover(c.Name, &err)
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

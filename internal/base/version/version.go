@@ -6,7 +6,7 @@ import "runtime/debug"
 // release is set by the linker, for builds that cannot see the repository.
 var release string
 
-// String returns the release, or else what Go made of the tag or commit.
+// String returns the release, or else the version that Go derived from the tag or commit.
 func String() string {
 	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
 		return info.Main.Version

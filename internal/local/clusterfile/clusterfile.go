@@ -24,7 +24,7 @@ type File struct {
 	Databases []Process `json:"databases,omitempty"`
 }
 
-// A Process is what it takes to kill a node or store and to start it again.
+// A Process has what is needed to kill a node or store and to start it again.
 type Process struct {
 	PID     int      `json:"pid"`
 	Dir     string   `json:"dir"`

@@ -16,8 +16,8 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 )
 
-// create makes a data directory under another name first, so that a start
-// which is cut short leaves nothing that looks whole.
+// create makes a data directory under another name first, so that an interrupted start leaves
+// nothing that looks complete.
 func create(ctx context.Context, s config.LocalPostgres, bin, data string) error {
 	draft := data + ".new"
 	fill := initPrimary

@@ -55,7 +55,7 @@ func Exec(ctx context.Context, s config.LocalPostgres) error {
 	if err != nil {
 		return err
 	}
-	runtime.LockOSThread() // the signal on our parent's death is asked for by thread
+	runtime.LockOSThread() // the parent-death signal is a setting of the thread
 	home, err := becomeOwner(s.Dir)
 	if err != nil {
 		return err
@@ -108,7 +108,7 @@ func becomeOwner(dir string) (string, error) {
 	if err := errors.Join(os.Chdir("/"), unix.Fchown(fd, nobody, nobody), syscall.Setgroups(nil), syscall.Setgid(nobody), syscall.Setuid(nobody)); err != nil {
 		return "", fmt.Errorf("becoming the user nobody: %w", err)
 	}
-	// A change of user cancels the order to die with the cluster.
+	// Changing user clears the parent-death signal, so set it again.
 	err = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
 	if os.Getppid() != parent {
 		err = errors.New("the cluster has ended")
@@ -119,7 +119,7 @@ func becomeOwner(dir string) (string, error) {
 // settings are a plain tuning for many small writes, with no less durability than the defaults.
 func settings(s config.LocalPostgres) []string {
 	var machine unix.Sysinfo_t
-	_ = unix.Sysinfo(&machine) // or else the buffers are small
+	_ = unix.Sysinfo(&machine) // if this fails, the buffers get their minimum size
 	buffersMiB := min(max(uint64(machine.Totalram)*uint64(machine.Unit)/16>>20, 128), 8192)
 	host, port, _ := net.SplitHostPort(s.Listen)
 	list := []string{

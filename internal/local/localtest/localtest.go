@@ -62,7 +62,8 @@ func mustBuild(t testing.TB, build func() (string, error)) string {
 	return path
 }
 
-// build uses one path for all test packages, so that only the first links.
+// build builds a program. All test packages use the same output path, so that only the first has to
+// link it.
 func build(pkg string) (string, error) {
 	gomod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
@@ -75,7 +76,8 @@ func build(pkg string) (string, error) {
 	if race {
 		dir += "-race"
 	}
-	// A planted bug goes into a program of its own, beside the file that describes it.
+	// A build with a planted bug gets its own binary, beside the overlay file that describes the
+	// bug.
 	overlay := os.Getenv("TIDEMARK_TEST_OVERLAY")
 	if overlay != "" {
 		dir = filepath.Dir(overlay)

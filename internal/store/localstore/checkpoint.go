@@ -13,18 +13,20 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// A checkpoint syncs the files that a segment speaks of, and retires it (rule 5).
-// It comes late, so that short-lived files are gone by then. And it goes slowly,
-// because the catalog's log may be waiting for the same disk.
+// A checkpoint syncs the files that a log segment has records for, and then retires the segment
+// (see rule 5 at the type files). It is delayed, so that short-lived files are gone by then. It
+// also proceeds slowly, because the catalog's log may be waiting for the same disk.
 
 const (
-	// grace is how long an ended segment is left alone, unless there are more than patientSegments.
-	grace           = time.Minute
-	patientSegments = maxSegments - 4
-	// manyFiles is how many are worth a sync of the whole file system, when time is short.
+	// grace is how long an ended segment waits for its checkpoint, unless there are more than
+	// maxWaitingSegments.
+	grace              = time.Minute
+	maxWaitingSegments = maxSegments - 4
+	// manyFiles is the number of files above which a checkpoint in a hurry syncs the whole file
+	// system instead.
 	manyFiles = 4096
-	// together is how many files are synced at once, to share the disk's flushes.
-	together = 16
+	// parallelSyncs is how many files are synced at once, so that they share the disk's flushes.
+	parallelSyncs = 16
 )
 
 // runCheckpoints returns once the context has ended and the log is empty.
@@ -34,10 +36,10 @@ func (f *files) runCheckpoints(ctx context.Context) {
 		var err error
 		stopping = ctx.Err() != nil
 		switch ended := f.log.ended(segmentAge); {
-		case stopping || f.cramped.Swap(false) || len(ended) >= maxSegments-1:
+		case stopping || f.sawDiskFull.Swap(false) || len(ended) >= maxSegments-1:
 			err = f.checkpointAll()
-		case len(ended) > patientSegments || len(ended) > 0 && time.Since(ended[0].ended) >= grace:
-			// A little faster than it was written, so that checkpoints keep up.
+		case len(ended) > maxWaitingSegments || len(ended) > 0 && time.Since(ended[0].ended) >= grace:
+			// Take a little less time than the segment took to write, so that checkpoints keep up.
 			err = f.checkpoint(ended[0], ended[0].ended.Sub(ended[0].begun)*3/4, pause)
 		default:
 			if len(f.log.list()) == 0 {
@@ -56,7 +58,7 @@ func (f *files) runCheckpoints(ctx context.Context) {
 func (f *files) pause(ctx context.Context, d time.Duration) {
 	const look = 100 * time.Millisecond
 	for ; d > 0 && ctx.Err() == nil; d -= look {
-		if f.cramped.Load() || len(f.log.ended(segmentAge)) >= maxSegments-2 {
+		if f.sawDiskFull.Load() || len(f.log.ended(segmentAge)) >= maxSegments-2 {
 			return
 		}
 		clock.Sleep(ctx, min(d, look))
@@ -65,8 +67,9 @@ func (f *files) pause(ctx context.Context, d time.Duration) {
 
 func noPause(time.Duration) {}
 
-// checkpoint hash prefixes its work on the oldest segment over a span of time. It
-// goes by directory, because each sync of one writes most of its blocks.
+// checkpoint syncs the files of the oldest segment and retires it, spreading the work over a span
+// of time. It works one directory at a time, because each sync of a directory writes most of its
+// blocks.
 func (f *files) checkpoint(s *segment, span time.Duration, pause func(time.Duration)) error {
 	began := time.Now()
 	total := 0
@@ -80,7 +83,7 @@ func (f *files) checkpoint(s *segment, span time.Duration, pause func(time.Durat
 			return err
 		}
 		done++
-		for some := range slices.Chunk(keys, together) {
+		for some := range slices.Chunk(keys, parallelSyncs) {
 			pause(span*time.Duration(done)/time.Duration(total) - time.Since(began))
 			var syncs errgroup.Group
 			for _, key := range some {
@@ -96,8 +99,8 @@ func (f *files) checkpoint(s *segment, span time.Duration, pause func(time.Durat
 	return f.log.retire(pause)
 }
 
-// survivors returns those of a segment's keys that have a file, by directory.
-// It waits for the PUTs that have their record but not yet their name.
+// survivors returns those of a segment's keys that have a file, by directory. It waits for the PUTs
+// that have written their log record but not yet named their file.
 func (f *files) survivors(s *segment) map[string][]string {
 	alive := make(map[string][]string, len(s.names))
 	for dir, names := range s.names {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A disk makes what was written durable. Tests have one that can lose its power.
+// A disk makes what was written durable. Tests have one that simulates power cuts.
 type disk interface {
 	sync(*os.File) error
 	// syncData is sync without the file's times and attributes.
@@ -20,17 +20,18 @@ type disk interface {
 	// syncAll syncs the whole file system. That is cheap for each file, but it
 	// floods the disk, and can wait minutes for what other programs have written.
 	syncAll() error
-	// disown is called between a file's removal and its close, which frees its blocks.
+	// disown must be called after a file is removed and before it is closed, since the close frees
+	// its blocks.
 	disown(*os.File)
-	// cache names the memory that holds unsynced writes. As long as the name
-	// stays the same, none was lost. It is empty if there is no telling.
+	// cache returns a name for the page cache that holds unsynced writes. As long as the name stays
+	// the same, no such write has been lost. It is empty if that cannot be known.
 	cache() string
 }
 
 // realDisk is the file system that a directory is on.
 type realDisk struct {
 	root      *os.File
-	noJournal bool // it is ext4, and is not known to have one
+	noJournal bool // it is ext4, and is not known to have a journal
 }
 
 func diskOf(root *os.File) realDisk {
@@ -53,16 +54,16 @@ func (d realDisk) syncAll() error {
 	return errors.Join(unix.Syncfs(int(d.root.Fd())), d.root.Sync())
 }
 
-// Without a journal, ext4 gives a removed file's blocks away while the disk
-// still says whose they are. After a power cut e2fsck makes a copy for each
-// claimant, and can put it on top of a file that it has not found yet.
+// disown syncs a removed file. Without a journal, ext4 can reuse a removed file's blocks while the
+// inode on disk still claims them. After a power cut, e2fsck copies such blocks for each file that
+// claims them, and can put the copy on top of a file that it has not scanned yet.
 func (d realDisk) disown(f *os.File) {
 	if d.noJournal && hasBlocks(f) {
 		_ = f.Sync() // the file is gone either way
 	}
 }
 
-// hasBlocks reports whether a file's first bytes have their place on the disk.
+// hasBlocks reports whether a file's first bytes have been allocated blocks on the disk.
 func hasBlocks(f *os.File) bool {
 	const fiemap, delayed = 0xc020660b, 4 // FS_IOC_FIEMAP and FIEMAP_EXTENT_DELALLOC
 	request := struct {
@@ -76,7 +77,7 @@ func hasBlocks(f *os.File) bool {
 	return errno != 0 || request.found > 0 && request.flags&delayed == 0
 }
 
-// cachedHere are the file systems whose unsynced writes last as long as their mount.
+// cachedHere are the file systems that keep unsynced writes for as long as they stay mounted.
 var cachedHere = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
 
 func (d realDisk) cache() string {

@@ -31,47 +31,49 @@ const stagingDirs = 16
 // maxLogged is the size up to which an object goes through the log.
 const maxLogged = 128 << 10
 
-// files keeps each object as a file, and has two ways to make it safe in a
-// power cut. A large object is synced:
+// files keeps each object as a file, and has two ways to make it survive a power cut. A large
+// object is synced directly:
 //
 //  1. A file's bytes and checksum are durable before it gets its name.
 //  2. Its key stays locked until the name is durable too.
-//  3. An earlier run may have been killed between the two, so a directory and
-//     those above it are synced before this run first answers from it.
+//  3. An earlier run may have been killed between those two steps, so a directory and
+//     its parents are synced before this run first answers from it.
 //
-// A small one is logged, and most are removed before their file reaches the disk:
+// A small object is written to a log instead. Most are removed before their file ever reaches the
+// disk:
 //
-//  4. Its directory is durable before its record, and that before its file gets its name.
-//  5. A record stays until the file that it speaks of, or its absence, is durable.
-//  6. A key that has records gets one that cancels them before it is synced.
+//  4. Its directory is durable before its log record is, and the record is durable
+//     before the file gets its name.
+//  5. A record stays in the log until its file, or the file's absence, is durable.
+//  6. Before a key that has records is synced directly, it gets a record that cancels them.
 //
-// And for both, because e2fsck gives a directory to the first name that it finds
-// for its inode, which on ext4 without a journal may be a removed file's:
+// One rule applies to both. On ext4 without a journal, a new directory may reuse the inode of a
+// removed file, and e2fsck then gives the directory the first name that it finds for that inode:
 //
 //  7. Before a new directory is relied on, all earlier removals are durable.
 //
-// Directories are never removed, so a PUT or LIST cannot lose one to a DELETE.
+// Directories are never removed, so a DELETE cannot take one away from a PUT or LIST.
 type files struct {
 	bucket, staging string // directories
 	disk            *guardedDisk
 	log             *log
 
-	serial   atomic.Uint64
-	seed     maphash.Seed
-	keys     [1 << 14]sync.RWMutex
-	settled  sync.Map      // of directories that rule 3 has been applied to
-	removing chan struct{} // bounds the removals under way
-	cramped  atomic.Bool   // a write has found the disk full
+	serial      atomic.Uint64
+	seed        maphash.Seed
+	keys        [1 << 14]sync.RWMutex
+	durableDirs sync.Map      // the set of directories to which rule 3 has been applied
+	removing    chan struct{} // bounds the removals under way
+	sawDiskFull atomic.Bool   // a write has found the disk full
 
-	// For rule 7.
-	thinned sync.Map // of directories that names are removed from
-	dirsMu  sync.Mutex
-	newDirs bool
+	// These three fields implement rule 7.
+	dirsWithRemovals sync.Map // the set of directories from which names have been removed
+	dirsMu           sync.Mutex
+	newDirs          bool
 }
 
 func openFiles(dir, bucket string, d disk) (_ *files, err error) {
 	f := &files{bucket: filepath.Join(dir, bucket), staging: filepath.Join(dir, ".staging"), seed: maphash.MakeSeed()}
-	f.removing = make(chan struct{}, together)
+	f.removing = make(chan struct{}, parallelSyncs)
 	f.disk = &guardedDisk{disk: d, onFailure: f.distrustCache}
 	f.newDirs = true // an earlier run may have made some
 	if err := errors.Join(os.MkdirAll(f.bucket, 0o755), f.emptyStaging()); err != nil {
@@ -81,13 +83,14 @@ func openFiles(dir, bucket string, d disk) (_ *files, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f.thinned.Store(f.log.dir, true)
+	f.dirsWithRemovals.Store(f.log.dir, true)
 	for _, s := range f.log.list() {
 		for dir := range s.names {
-			f.thinned.Store(filepath.Clean(f.path(dir)), true)
+			f.dirsWithRemovals.Store(filepath.Clean(f.path(dir)), true)
 		}
 	}
-	// The directories above the bucket may be new too. One that we may not read is not.
+	// The directories above the bucket may be new too. If we may not read one, we did not create
+	// it.
 	for d := f.bucket; d != "/"; {
 		d = filepath.Dir(d)
 		if err := f.disk.syncDir(d); err != nil && !errors.Is(err, fs.ErrPermission) {
@@ -105,7 +108,7 @@ func (f *files) emptyStaging() error {
 	scatterSubdirs(f.staging)
 	for i := range stagingDirs {
 		dir := fmt.Sprint(f.staging, "/", i)
-		f.thinned.Store(dir, true)
+		f.dirsWithRemovals.Store(dir, true)
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
@@ -120,9 +123,9 @@ func (f *files) emptyStaging() error {
 	return nil
 }
 
-// scatterSubdirs asks ext4 to put a directory's subdirectories, and so their
-// files' inodes, far apart. Without a journal, it passes over every lately
-// freed inode nearby to find one for a new file. It is only a hint.
+// scatterSubdirs asks ext4 to put a directory's subdirectories, and so their files' inodes, far
+// apart. Without a journal, ext4 has to skip every recently freed inode nearby to find one for a
+// new file. It is only a hint.
 func scatterSubdirs(path string) {
 	const topDir = 0x00020000 // FS_TOPDIR_FL, which is chattr +T
 	dir, err := os.Open(path)
@@ -163,8 +166,8 @@ type condition struct {
 // errStale means that an object does not have the ETag that a write asked for.
 var errStale = errors.New("the object has another ETag")
 
-// put stores what body gives, which should be size bytes, if accept agrees with
-// their count and checksum. It fails as mayWrite does if the condition does not hold.
+// put stores the body, which should have size bytes, unless accept rejects its actual size and
+// checksum. It fails as mayWrite does if the condition does not hold.
 func (f *files) put(key string, body io.Reader, size int64, when condition, accept func(size int64, sum []byte) error) error {
 	if size > maxLogged || len(f.log.list()) >= maxSegments {
 		return f.store(key, when, func(file *os.File) ([]byte, error) {
@@ -201,10 +204,11 @@ func writing(data []byte, sum [sha256.Size]byte) writer {
 	}
 }
 
-// store is put for an object that is synced.
+// store is put for a large object, which is synced directly.
 func (f *files) store(key string, when condition, write writer) error {
 	return f.stage(write, func(staged *os.File) error {
-		// If this fails, only a file that nobody has heard of is in doubt.
+		// This bypasses the guardedDisk, because a failure here affects only a file that has no
+		// name yet.
 		if err := f.disk.disk.sync(staged); err != nil {
 			return err
 		}
@@ -228,11 +232,12 @@ func fill(file *os.File, body io.Reader) (size int64, sum []byte, err error) {
 	return size, hash.Sum(nil), err
 }
 
-// stage writes a new file and its checksum, for publish to give it a name.
+// stage writes a new file and its checksum in a staging directory, and calls publish to give it its
+// name.
 func (f *files) stage(write writer, publish func(*os.File) error) (err error) {
 	defer func() {
 		if diskFull(err) {
-			f.cramped.Store(true)
+			f.sawDiskFull.Store(true)
 		}
 	}()
 	file, err := f.create()
@@ -312,7 +317,7 @@ func (f *files) mayWrite(key string, when condition) error {
 	} else if err != nil {
 		return &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return cmp.Or(f.recoverDir(filepath.Dir(path)), fs.ErrExist)
+	return cmp.Or(f.makeDurable(filepath.Dir(path)), fs.ErrExist)
 }
 
 func (f *files) hasETag(key, want string) error {
@@ -352,10 +357,10 @@ func (f *files) name(staged, key string, replace bool) error {
 	return nil
 }
 
-// provideDir makes a directory, if need be, and settles it. A replay could not
-// do that: without a journal, an unsynced directory can come back as a file.
+// provideDir makes a directory if necessary, and makes it durable. That cannot be left to a replay
+// of the log: without a journal, an unsynced directory can come back as a file.
 func (f *files) provideDir(dir string) error {
-	if _, done := f.settled.Load(dir); done {
+	if _, done := f.durableDirs.Load(dir); done {
 		return nil
 	}
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
@@ -363,13 +368,13 @@ func (f *files) provideDir(dir string) error {
 			return err
 		}
 	}
-	return f.recoverDir(dir)
+	return f.makeDurable(dir)
 }
 
 func (f *files) makeDir(dir string) error {
 	f.dirsMu.Lock()
 	defer f.dirsMu.Unlock()
-	f.settled.Delete(dir) // in case someone removed it by hand
+	f.durableDirs.Delete(dir) // in case someone removed it by hand
 	f.newDirs = true
 	return os.MkdirAll(dir, 0o755)
 }
@@ -382,8 +387,8 @@ func (f *files) syncRemovals() error {
 		return nil
 	}
 	var syncs errgroup.Group
-	syncs.SetLimit(together)
-	for dir := range f.thinned.Range {
+	syncs.SetLimit(parallelSyncs)
+	for dir := range f.dirsWithRemovals.Range {
 		syncs.Go(func() error {
 			if err := f.disk.syncDir(dir.(string)); !noFile(err) {
 				return err
@@ -414,23 +419,24 @@ func (f *files) syncFile(key string) error {
 	return f.disk.sync(file)
 }
 
-// syncNames makes the names in a directory durable, if there is one, and the way to it.
+// syncNames makes a directory's entries durable, and its parents too. It does nothing if the
+// directory does not exist.
 func (f *files) syncNames(dir string) error {
 	if err := f.disk.syncDir(dir); noFile(err) {
 		return f.disk.err()
 	} else if err != nil {
-		f.settled.Delete(dir)
+		f.durableDirs.Delete(dir)
 		return err
 	}
-	return f.recoverDir(dir)
+	return f.makeDurable(dir)
 }
 
-// recoverDir applies rules 3 and 7 to a directory.
-func (f *files) recoverDir(dir string) error {
+// makeDurable applies rules 3 and 7 to a directory.
+func (f *files) makeDurable(dir string) error {
 	if err := f.disk.err(); err != nil {
 		return err
 	}
-	if _, done := f.settled.Load(dir); done {
+	if _, done := f.durableDirs.Load(dir); done {
 		return nil
 	}
 	if err := f.syncRemovals(); err != nil {
@@ -441,7 +447,7 @@ func (f *files) recoverDir(dir string) error {
 			return err
 		}
 	}
-	f.settled.Store(dir, true)
+	f.durableDirs.Store(dir, true)
 	return nil
 }
 
@@ -474,7 +480,7 @@ func (f *files) openLocked(key string) (object, error) {
 		err = fs.ErrNotExist
 	}
 	if err == nil {
-		err = f.recoverDir(filepath.Dir(path))
+		err = f.makeDurable(filepath.Dir(path))
 	}
 	if err != nil {
 		file.Close()
@@ -515,11 +521,11 @@ func (f *files) remove(keys ...string) []error {
 		})
 	}
 	removals.Wait()
-	// A full disk must not stop what frees it. Without its record, an object
-	// may be back after a power cut, which is allowed.
+	// A full disk must not make deletions fail, since they free space. If the log record could not
+	// be written, the object may come back after a power cut, which is allowed.
 	for _, c := range commits {
 		if c != nil && diskFull(c.wait()) {
-			f.cramped.Store(true)
+			f.sawDiskFull.Store(true)
 		}
 	}
 	return errs
@@ -532,12 +538,13 @@ func (f *files) unlink(key string) error {
 	return nil
 }
 
-// takeName calls take, which removes or replaces any file at a path.
+// takeName calls take, which removes or replaces the file at a path. It keeps any old file open
+// meanwhile, so that it can disown it, and records the directory for rule 7.
 func (f *files) takeName(path string, take func(path string) error) error {
 	if old, err := openFile(path, unix.O_RDONLY); err == nil {
 		defer old.Close()
 		defer f.disk.disown(old)
-		f.thinned.LoadOrStore(filepath.Dir(path), true)
+		f.dirsWithRemovals.LoadOrStore(filepath.Dir(path), true)
 	}
 	return take(path)
 }

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// gateway is the backend that versitygw calls. What it does not name is
-// answered with "not implemented", so nothing can write an object past files.
+// gateway is the backend that versitygw calls. Every call that it does not implement gets the
+// answer "not implemented", so all writes go through the type files.
 type gateway struct {
 	backend.BackendUnsupported
 	bucket string
@@ -141,7 +141,7 @@ func asDeclared(size int64, sum []byte, wantSize int64, wantSum *string) error {
 	return nil
 }
 
-// checksum writes what sumAttribute holds as S3 does.
+// checksum encodes a stored checksum in the way that S3 does.
 func checksum(sum []byte) *string {
 	if sum == nil {
 		return nil
@@ -243,7 +243,7 @@ func (g *gateway) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3r
 	return g.posix.ListObjectsParametrized(ctx, in, g.describer)
 }
 
-// describer returns what turns a directory entry into an entry of a listing.
+// describer returns a function that turns a directory entry into an entry of a listing.
 func (g *gateway) describer(string, bool) backend.GetObjFunc {
 	return func(key string, entry fs.DirEntry) (s3response.Object, error) {
 		if entry.IsDir() {

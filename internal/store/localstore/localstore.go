@@ -1,11 +1,10 @@
-// Package localstore serves one bucket from a directory, for clusters on one
-// machine. The S3 protocol and its signatures are versitygw's. The way objects
-// reach the disk is ours, because versitygw never syncs.
+// Package localstore serves one bucket from a directory, for clusters on one machine. The S3
+// protocol and its signatures are versitygw's. The way objects reach the disk is ours, because
+// versitygw never syncs.
 //
-// No reply to a PUT, HEAD or GET, a 412 included, vouches for anything that a
-// power cut could take. A DELETE promises less: an object that a power cut
-// brings back is a stray, and the reconciler removes it again.
-// There are no multipart uploads, because Tidemark makes none.
+// Whatever a reply to a PUT, HEAD or GET shows, even a 412, survives a power cut. A DELETE promises
+// less: a power cut can bring the object back. It is then an orphan object, and the collector's
+// bucket scan removes it again. There are no multipart uploads, because Tidemark makes none.
 package localstore
 
 import (
@@ -29,10 +28,10 @@ import (
 // reads, and no long queue of PUTs whose clients have given up.
 const maxWrites = 2048
 
-// connectionLimit leaves each connection a socket, a file and a directory,
-// because versitygw stops serving if it cannot accept one.
+// connectionLimit returns how many connections to allow. It reserves three file descriptors for
+// each (a socket, a file and a directory), because versitygw stops serving if an accept fails.
 func connectionLimit() (int, error) {
-	const reserve = 48 + 3*together
+	const reserve = 48 + 3*parallelSyncs
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return (int(min(limit.Cur, 1<<20)) - reserve) / 3, err

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A segment takes no more once it has one of these. Each bounds a cost: the
-	// disk, the memory for keys, and the time that a removed object's bytes stay.
+	// A segment ends when it reaches any of these limits. They bound, in order, its space on disk,
+	// the memory for its keys, and the time for which a removed object's bytes stay in the log.
 	segmentSize, segmentKeys, segmentAge = 1 << 30, 1 << 18, 30 * time.Second
 	// maxSegments is how many there may be before the log takes no more objects.
 	maxSegments = 8
@@ -93,11 +93,12 @@ func openLog(dir string, disk *guardedDisk) (*log, error) {
 	return l, disk.syncDir(dir)
 }
 
-// spare is a retired segment's file. Writing over it needs no new blocks.
+// spare returns the path at which a retired segment's file is kept for reuse. Writing over it needs
+// no new blocks.
 func (l *log) spare() string { return l.dir + "/spare" }
 
-// shred removes a large file, if it is there, and frees it a little at a time.
-// Where the file system discards what is freed, all at once would hold up the disk.
+// shred removes a large file, if it is there, and frees it a little at a time. If the file system
+// sends discards for freed blocks, freeing it all at once would stall the disk.
 func (l *log) shred(path string, rest func(time.Duration)) {
 	const step = 4 << 20
 	l.fileMu.Lock() // so that it does not become a segment meanwhile
@@ -135,7 +136,7 @@ func (l *log) append(k kind, key string, data []byte) *commit {
 		}
 	}
 	l.next.frame = appendRecord(l.next.frame, k, key, data)
-	l.next.keys = append(l.next.keys, strings.Clone(key)) // requests lend their strings
+	l.next.keys = append(l.next.keys, strings.Clone(key)) // the HTTP server reuses a request's strings
 	return l.next
 }
 
@@ -170,15 +171,17 @@ func (l *log) write(c *commit) error {
 	if err != nil {
 		return err
 	}
-	c.frame = s.seal(c.frame)
+	c.frame = s.finish(c.frame)
 	if _, err := l.file.WriteAt(c.frame, s.size); err != nil {
-		return err // the next frame takes its place
+		return err // the next frame will overwrite this one
 	}
 	l.mu.Lock()
 	for _, key := range c.keys {
 		s.add(key)
 	}
-	c.keys, l.keys, s.size = nil, l.keys+len(c.keys), s.size+int64(len(c.frame))
+	c.keys = nil
+	l.keys = l.keys + len(c.keys)
+	s.size = s.size + int64(len(c.frame))
 	l.mu.Unlock()
 	err = l.disk.syncData(l.file)
 	if s.size >= segmentSize || l.keys >= segmentKeys {
@@ -259,8 +262,8 @@ func (l *log) mentions(key string) bool {
 	return slices.ContainsFunc(l.segments, func(s *segment) bool { return s.mentions(key) })
 }
 
-// retire makes the oldest segment the spare. It must be gone for good before
-// the next, or a replay could undo later records.
+// retire makes the oldest segment the spare. Its removal must be durable before the next segment is
+// retired, or a replay could undo later records.
 func (l *log) retire(rest func(time.Duration)) error {
 	l.shred(l.spare(), rest)
 	oldest := l.list()[0].path

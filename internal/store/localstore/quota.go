@@ -55,7 +55,7 @@ func (q *quota) write(key string, size int64, put func() error) error {
 		return err
 	}
 	q.used -= q.sizes[key]
-	q.sizes[strings.Clone(key)] = size // requests only lend their strings
+	q.sizes[strings.Clone(key)] = size // the HTTP server reuses a request's strings
 	return nil
 }
 

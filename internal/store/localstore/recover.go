@@ -10,14 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// cacheFile says which cache has all that the log's records did to the files.
+// cacheFile returns the path of the file that names the page cache (see disk.cache) in which all
+// the log's records have been applied to the files.
 func (f *files) cacheFile() string { return filepath.Dir(f.bucket) + "/.log/cache" }
 
 // distrustCache makes the next start replay the log.
 func (f *files) distrustCache() { _ = os.Remove(f.cacheFile()) }
 
-// recover replays the log if the files may have lost something. After a mere
-// kill they have not, and what someone has since done to them by hand stands.
+// recover replays the log if unsynced writes to the files may have been lost. If only the process
+// was killed, none were, and any changes that somebody has since made by hand are kept.
 func (f *files) recover() error {
 	cache := f.disk.cache()
 	if last, _ := os.ReadFile(f.cacheFile()); cache != "" && string(last) == cache {
@@ -26,7 +27,7 @@ func (f *files) recover() error {
 	if err := f.replay(); err != nil {
 		return fmt.Errorf("restore objects from %s: %w", f.log.dir, err)
 	}
-	_ = os.WriteFile(f.cacheFile(), []byte(cache), 0o600) // or else the next start replays too
+	_ = os.WriteFile(f.cacheFile(), []byte(cache), 0o600) // if this fails, the next start replays too
 	return nil
 }
 
@@ -44,9 +45,10 @@ func (f *files) replay() error {
 	if err != nil {
 		return err
 	}
-	// Whatever has these names may be torn, and may be where a directory belongs.
+	// First remove the files of these keys. They may be torn, and one may sit where a directory
+	// belongs.
 	var removals errgroup.Group
-	removals.SetLimit(together)
+	removals.SetLimit(parallelSyncs)
 	for key, r := range last {
 		if r.kind != synced {
 			removals.Go(func() error { return f.unlink(key) })

@@ -14,14 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A segment is one file of the log. It is a row of frames, one for each commit:
+// A segment is one file of the log. It is a sequence of frames, one for each commit:
 //
 //	frame:  checksum (4 bytes), length of the records (4), records, zeros up to a block's end
 //	record: kind (1), length of the key (4), length of the data (4), key, data
 //
-// The checksum covers the file's name too, which has a random part. So the log
-// can write over an old segment, whose frames mean nothing under the new name.
-// And since no frame shares a block, a torn write cannot harm an earlier one.
+// The checksum covers the file's name too, which has a random part. So the log can write over an
+// old segment, whose frames mean nothing under the new name. And since no frame shares a block, a
+// torn write cannot harm an earlier one.
 type segment struct {
 	path         string
 	size         int64
@@ -55,8 +55,8 @@ func (s *segment) checksum(records []byte) uint32 {
 
 func padding(length int) int { return -length & (blockSize - 1) }
 
-// seal fills in the header at the start of a frame, and pads it.
-func (s *segment) seal(frame []byte) []byte {
+// finish fills in the header at the start of a frame, and pads it.
+func (s *segment) finish(frame []byte) []byte {
 	records := frame[frameHeader:]
 	binary.BigEndian.PutUint32(frame, s.checksum(records))
 	binary.BigEndian.PutUint32(frame[4:], uint32(len(records)))
@@ -73,8 +73,8 @@ func (s *segment) mentions(key string) bool {
 	return slices.Contains(s.names[dir], name)
 }
 
-// scan calls visit for each record, up to the first frame that is not whole.
-// The data is only lent.
+// scan calls visit for each record, up to the first frame that is incomplete. The data is valid
+// only during the call.
 func (s *segment) scan(visit func(k kind, key string, data []byte) error) error {
 	file, err := openFile(s.path, unix.O_RDONLY)
 	if err != nil {

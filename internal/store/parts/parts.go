@@ -1,5 +1,5 @@
-// Package parts has the checksum of a layer that is stored in parts. It is the
-// SHA-256 of the parts' SHA-256s, so parts are hashed and verified side by side.
+// Package parts has the checksum of a layer that is stored in parts. It is the SHA-256 of the
+// parts' SHA-256s, so parts are hashed and verified in parallel.
 package parts
 
 import (

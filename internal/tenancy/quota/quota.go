@@ -1,5 +1,5 @@
-// Package quota reports a shard's usage to shard 0, and gets room there for the requests
-// that are near a limit. The rules are in package tenants; this package has the waiting.
+// Package quota reports a shard's usage to shard 0, and gets room there for the requests that are
+// near a limit. The rules are in package tenants; this package does the calls and the waiting.
 package quota
 
 import (
@@ -31,8 +31,9 @@ type Ledger interface {
 	ReportUsage(context.Context, *api.UsageReport) (*api.UsageReply, error)
 }
 
-// An Accountant works for one epoch of a shard. It has one report on its way at a time, and
-// remembers refusals until the next sweep. So a tenant who keeps asking costs shard 0 little.
+// An Accountant exchanges usage reports with shard 0 for one epoch of a shard. It has one report in
+// flight at a time. It remembers refusals until the end of the next sweep (a pass that reports all
+// changed accounts), so a tenant who keeps asking costs shard 0 little.
 type Accountant struct {
 	arbiter  arbiter.Arbiter
 	ledger   Ledger
@@ -46,7 +47,7 @@ type Accountant struct {
 
 	mu           sync.Mutex
 	reservations []*reservation
-	syncs        []chan struct{}                       // those that wait for a sweep to begin
+	syncs        []chan struct{}                       // the calls of Sync that wait for a sweep to begin
 	denials      map[tenants.Account]*tenants.Exceeded // since the last sweep ended
 	failingSince time.Time
 	failure      error
@@ -150,7 +151,8 @@ func (a *Accountant) Problems() []*api.Problem {
 
 var errNotServing = errors.New("the shard does not serve yet")
 
-// step takes one round, and lets the requests that it was for use their room.
+// step exchanges one report with shard 0, and then waits while the requests that it reserved room
+// for use that room.
 func (a *Accountant) step(ctx context.Context) (time.Duration, error) {
 	reservations, syncs := a.takeWaiting()
 	var wants []tenants.Want
@@ -255,7 +257,7 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 	return outcome, nil
 }
 
-// beginSweep takes on the calls of Sync that came before the sweep's first decision.
+// beginSweep assigns to this sweep the calls of Sync that came before its first decision.
 func (a *Accountant) beginSweep(syncs int) {
 	a.nextSweep = time.Now().Add(reportEvery)
 	a.mu.Lock()
@@ -264,14 +266,15 @@ func (a *Accountant) beginSweep(syncs int) {
 	a.syncs = a.syncs[syncs:]
 }
 
-// startOver replaces a reporter whose decision may have been undone.
+// startOver replaces the reporter after a decision has failed, because the reporter's state may no
+// longer match the catalog.
 func (a *Accountant) startOver(err error) error {
 	a.reporter = tenants.NewReporter(tenants.ReportPage)
 	a.nextSweep = time.Time{}
 	return err
 }
 
-// note remembers what came of a round.
+// note records the outcome of a round.
 func (a *Accountant) note(outcome tenants.Outcome, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -18,9 +18,9 @@ const batchesAtOnce = 4
 // errRuleChanged ends a pass. It is no failure, since the next pass has the new rule.
 var errRuleChanged = errors.New("the rule has changed")
 
-// Apply makes one pass over a namespace, and deletes what its rule no longer keeps, given
-// a time that has certainly passed. It does what it can while some shards are down, and
-// then returns an error.
+// Apply makes one pass over a namespace, and deletes what its rule no longer keeps, given a time
+// now that has certainly been reached. It does what it can while some shards are down, and then
+// returns an error.
 func Apply(ctx context.Context, cluster Cluster, sizes Sizes, namespace string, now int64) error {
 	p := &pass{cluster: cluster, sizes: sizes, namespace: namespace}
 	state, err := p.readRule(ctx)
@@ -46,7 +46,7 @@ type pass struct {
 	version   uint64
 
 	due     []*api.Snapshot
-	failure error // the first that the pass has gone on after
+	failure error // the first error that the pass has continued after
 }
 
 func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error) {
@@ -54,7 +54,7 @@ func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error)
 	if err != nil {
 		return nil, fmt.Errorf("asking shard 0 for the rule: %v", err)
 	}
-	if state.Paused != "" { // it may have forgotten that the rule was changed
+	if state.Paused != "" { // shard 0 may have lost a change to the rule
 		return nil, fmt.Errorf("on shard 0, %s", state.Paused)
 	}
 	return state, nil
@@ -134,7 +134,7 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 func (p *pass) inBatches(snapshots map[string]bool, send func(shard uint32, batch []string) error) {
 	byShard := map[ids.Shard][]string{}
 	for _, id := range slices.Sorted(maps.Keys(snapshots)) {
-		shard, _ := ids.ShardOf(id) // a shard has listed it
+		shard, _ := ids.ShardOf(id) // it came from a listing, so it is valid
 		byShard[shard] = append(byShard[shard], id)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {

@@ -16,9 +16,9 @@ type Clocks struct {
 	Remote func(ctx context.Context, url string) (int64, error)
 }
 
-// Now returns a time that two nodes' clocks have both reached. It asks three if it can, so
-// that one slow clock does not hold retention up. A cluster of one node has only its own, and
-// relies on the horizon, which no decision of retention goes beyond.
+// Now returns a time that two nodes' clocks have both reached. It asks three if it can, so that one
+// slow clock does not hold retention up. A cluster of one node has only its own, and relies on the
+// shard's horizon, which limits the time that retention may assume.
 func (c Clocks) Now(ctx context.Context) (int64, error) {
 	const wanted, timeout = 3, time.Second
 	readings := []int64{c.Own()}

@@ -39,7 +39,7 @@ func call[Req, Reply any](ctx context.Context, method func(context.Context, *Req
 	return method(ctx, req)
 }
 
-// A listing shows a namespace's snapshots to a rule.
+// A listing feeds a namespace's snapshots through a rule's Selector.
 type listing struct {
 	cluster   Cluster
 	sizes     Sizes
@@ -89,8 +89,8 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 		if !inPart(s) {
 			return nil
 		}
-		// A snapshot with an expiry of its own is left to that. It cannot stand in for
-		// older ones either, because it is about to go.
+		// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
+		// not count as one of the newest, because it is about to be deleted.
 		if l.rule == nil || s.ExpiresUnixMs != 0 {
 			return v.visit(ctx, selector, s, nil)
 		}

@@ -22,9 +22,9 @@ type Question struct {
 	Until   time.Time // when to stop, and answer with what is known
 }
 
-// Plan says what retention would delete, and changes nothing. It answers as if no shard were
-// paused or behind the time, since an operator asks in order to decide whether to let it run.
-// It fails if a shard is down, because it would then promise too much.
+// Plan says what retention would delete, and changes nothing. It answers as if no shard were paused
+// or behind the time, since an operator asks in order to decide whether to let it run. It fails if
+// a shard is down, because its answer would then be incomplete.
 func Plan(ctx context.Context, cluster Cluster, sizes Sizes, q Question) (*api.PlanRetentionResponse, error) {
 	state, err := call(ctx, cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: q.Request.Namespace})
 	if err != nil {
@@ -116,7 +116,8 @@ func (p *plan) count(s *api.Snapshot, named bool) {
 	p.reply.Snapshots = append(p.reply.Snapshots, s)
 }
 
-// keepNewest cuts the list down to those that are the likeliest mistake.
+// keepNewest cuts the list down to the newest snapshots, whose deletion is the most likely to be a
+// mistake.
 func (p *plan) keepNewest() {
 	SortNewestFirst(p.reply.Snapshots)
 	p.reply.Snapshots = p.reply.Snapshots[:min(len(p.reply.Snapshots), shown)]

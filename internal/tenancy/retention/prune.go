@@ -7,8 +7,8 @@ import (
 )
 
 // Prunable returns those of some snapshots that a rule makes due, newest first. Unlike a
-// namespace's rule, it also chooses snapshots that have an expiry. But a snapshot never gives
-// way to one that expires before it, since neither would be left in the end.
+// namespace's rule, it also chooses snapshots that have an expiry. But a snapshot is never deleted
+// in favour of a newer one that expires before it, since neither would be left in the end.
 func Prunable(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) (due []*api.Snapshot) {
 	snapshots = slices.Clone(snapshots)
 	SortNewestFirst(snapshots)

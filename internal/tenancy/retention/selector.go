@@ -27,7 +27,7 @@ type Generation []*api.Snapshot
 
 func (g Generation) created() int64 { return g[0].CreatedUnixMs }
 
-// NewSelector returns a selector for a time that has certainly passed.
+// NewSelector returns a selector for a rule. now must be a time that has certainly been reached.
 func NewSelector(rule *api.RetentionRule, now int64) *Selector {
 	return &Selector{rule: rule, now: now, newest: map[string][]Generation{}}
 }
@@ -82,7 +82,8 @@ func (s *Selector) rank(snapshot *api.Snapshot) Generation {
 	return dropped
 }
 
-// oldEnough goes by the latest time at which a snapshot may have been created.
+// oldEnough reports whether a snapshot is old enough to delete. It uses the latest time at which
+// the snapshot may have been created.
 func (s *Selector) oldEnough(snapshot *api.Snapshot) bool {
 	created := max(snapshot.CreatedUnixMs, snapshot.LatestCreatedUnixMs)
 	if newer := s.Newer(snapshot); len(newer) > 0 && created >= newer[len(newer)-1].created() {

@@ -19,16 +19,16 @@ import (
 
 const (
 	expireEvery = time.Second
-	// After a long pass over the rules, the worker rests this many times as long, but not
-	// above longestInterval. So listing a large namespace takes a bounded part of the cluster.
+	// After a long pass over the rules, the worker pauses for pauseFactor times as long, up to
+	// longestInterval. So listing a large namespace takes a bounded share of the cluster's time.
 	pauseFactor, longestInterval = 4, time.Hour
 	// problemAfter is how long retention fails before status says so.
 	problemAfter = 10 * time.Minute
 )
 
-// A Worker is retention for one epoch of a shard. It deletes the shard's own expired
-// snapshots. It also applies the rules of its share of the namespaces, on all shards. Two
-// workers may apply one rule at once, because neither ever deletes the newest that it sees.
+// A Worker runs retention for one epoch of a shard. It deletes the shard's own expired snapshots.
+// It also applies the rules of its share of the namespaces, on all shards. Two workers may apply
+// one rule at once, because neither ever deletes the newest that it sees.
 type Worker struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
@@ -76,7 +76,7 @@ func (w *Worker) keepExpiring(ctx context.Context) {
 func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Position, err error) {
 	defer panics.Recover("expire snapshots", &err)
 	view := w.Arbiter.Committed()
-	// This only spares an idle shard the calls below. The decision looks at the horizon itself.
+	// This check only saves an idle shard the calls below. The decision checks the horizon itself.
 	passed := view.State().Horizon + w.TokenWindow.Milliseconds()
 	if len(expiry.Expired(view.View, after, passed, 1)) == 0 {
 		return after, view.Err()
