@@ -86,3 +86,19 @@ func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostLooksBeyondItsPreferredNodesOnlyAfterASilence(t *testing.T) {
+	r := routerOf(60)
+	now := time.Now()
+	for _, n := range r.preferred() {
+		n.down = true
+		n.heard = now
+		n.probing = true
+	}
+	if !r.other(0, nil, now.Add(lookFurtherAfter/2)).preferred {
+		t.Error("it opens another connection although its nodes may only be slow")
+	}
+	if r.other(0, nil, now.Add(2*lookFurtherAfter)).preferred {
+		t.Error("it stays with nodes that are gone")
+	}
+}

@@ -35,3 +35,27 @@ func TestWaitingCallsLookOneAtATimeAndAreWokenTogether(t *testing.T) {
 		t.Error("some calls were not woken")
 	}
 }
+
+func TestShardsWithoutALeaderShareOneBoundOnWaitingCalls(t *testing.T) {
+	const bound = maxCalls / shardShare
+	ctx, cancel := context.WithCancel(t.Context())
+	var r Router
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	// All but one place is taken by calls for other shards.
+	r.awaitingLeader[catalogOnly].Store(bound - 1)
+	looked := make(chan struct{})
+	look := sync.OnceFunc(func() { close(looked) })
+	all.Go(func() {
+		r.awaitLeader(ctx, 1, func() bool {
+			look()
+			return false
+		})
+	})
+	<-looked
+	r.awaitLeader(ctx, 2, func() bool {
+		t.Error("a call waited although there was no room")
+		return true
+	})
+}

@@ -24,6 +24,8 @@ const (
 	maxQuiet = 5
 
 	dialTimeout = 3 * time.Second
+	// A proxy may swallow the upgrade, so calls wait no longer than this for the first dial.
+	firstDialWait = 250 * time.Millisecond
 	// After a dial fails, calls are made the plain way for a while. That is
 	// longer if something answered, such as a proxy that allows no upgrades.
 	pauseAfterFailure, pauseAfterRefusal = 250 * time.Millisecond, 10 * time.Second
@@ -37,7 +39,8 @@ var (
 )
 
 // A Client makes calls to one node: the busy ones on a mux connection whenever it has
-// one, and the rest the plain way. No call waits for the first dial.
+// one, and the rest the plain way. The busy ones wait for the outcome of the first dial, because
+// a plain call beside it would double the handshakes just when a whole fleet connects.
 type Client struct {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
@@ -50,6 +53,9 @@ type Client struct {
 	mu      sync.Mutex
 	dialing bool // or resting after it
 	closed  bool
+	// tried is closed when the first dial has succeeded or failed, or has taken firstDialWait.
+	tried     chan struct{}
+	markTried func()
 	// replaced is closed when a mux connection that has ended has a successor, or is refused
 	// one. It is nil at other times. Meanwhile a plain call needs the one place in plainTurn.
 	replaced  chan struct{}
@@ -68,7 +74,15 @@ func NewClient(url string, httpClient connect.HTTPClient) *Client {
 
 // NewHostClient is NewClient for RepositoryService alone. It takes a third of the memory.
 func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
-	return &Client{RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip), url: url, http: httpClient, plainTurn: make(chan struct{}, 1)}
+	c := &Client{
+		RepositoryServiceClient: api.NewRepositoryServiceClient(httpClient, url, noGzip),
+		url:                     url,
+		http:                    httpClient,
+		tried:                   make(chan struct{}),
+		plainTurn:               make(chan struct{}, 1),
+	}
+	c.markTried = sync.OnceFunc(func() { close(c.tried) })
+	return c
 }
 
 // Admin returns a new client of the same node's AdminService.
@@ -88,6 +102,7 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
+	c.markTried()
 	c.stopWaiting()
 	if t := c.current.Swap(nil); t != nil {
 		t.end(errClosed)
@@ -102,6 +117,15 @@ type Listener interface {
 
 func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
 	t := c.current.Load()
+	if t == nil {
+		c.startDial()
+		select {
+		case <-c.tried:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		t = c.current.Load()
+	}
 	for ; t == nil; t = c.current.Load() {
 		replaced := c.startDial()
 		if replaced == nil {
@@ -177,7 +201,10 @@ func (c *Client) startDial() <-chan struct{} {
 	}
 	c.dialing = true
 	go func() {
-		if err := c.connect(); errors.Is(err, errRefused) {
+		time.AfterFunc(firstDialWait, c.markTried)
+		err := c.connect()
+		c.markTried()
+		if errors.Is(err, errRefused) {
 			c.mu.Lock()
 			c.stopWaiting()
 			c.mu.Unlock()
@@ -237,6 +264,7 @@ func (c *Client) use(t *mux) error {
 	}
 	c.mu.Lock()
 	c.current.Store(t)
+	c.markTried()
 	if c.closed {
 		t.end(errClosed)
 	}

@@ -326,6 +326,25 @@ func TestTheCallsOfABrokenTrunkDoNotEachOpenAConnection(t *testing.T) {
 	}
 }
 
+func TestTheFirstCallsOpenOnlyOneConnection(t *testing.T) {
+	t.Parallel()
+	const calls = 50
+	n := newNode(t, nil)
+	c := n.client(t)
+	var all sync.WaitGroup
+	began := time.Now()
+	for range calls {
+		all.Go(func() { ask(t.Context(), c, "", "x") })
+	}
+	all.Wait()
+	if time.Since(began) >= firstDialWait {
+		t.Skip("this machine is so slow that the calls may rightly have stopped waiting")
+	}
+	if n.onMux.Load() != calls || n.dials.Load() != 1 {
+		t.Errorf("%d of %d calls came on a mux connection, after %d dials", n.onMux.Load(), calls, n.dials.Load())
+	}
+}
+
 func TestImpatientCallersFindASilentTrunk(t *testing.T) {
 	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())
