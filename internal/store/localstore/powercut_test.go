@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -106,10 +105,11 @@ func run(t *testing.T, command ...string) {
 // startOn starts a store whose data, and nothing else, is on a disk image.
 func startOn(t *testing.T, image string) (*local.Cluster, store.Bucket) {
 	dir := t.TempDir()
-	data := filepath.Join(dir, "store1")
-	if err := os.Mkdir(data, 0o700); err != nil {
+	// A new cluster refuses a store that has files, so the cluster is made first, and resumed on the image.
+	if err := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true}).Close(); err != nil {
 		t.Fatal(err)
 	}
+	data := filepath.Join(dir, "store1")
 	run(t, "mount", "-o", "loop", image, data)
 	t.Cleanup(func() { run(t, "umount", data) })
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
