@@ -141,3 +141,10 @@ or 200 ms after a start. In the next two runs of nine shards on three nodes, no 
 **A leader whose log hung handed over after 0.5 s at first.** On an overloaded machine that made a third of all moves, although such a leader still commits. Now it stays for 5 s, unless its shard stands still.
 
 **A starved process still loses its shards.** With the machine overloaded, nodes stood still for 150 to 470 ms, and one such stall cost three shards their leader. The node now logs that.
+
+## Slow disks never finished an election
+
+`make power-cut` ran on a machine whose syncs took 0.5 to 1.7 s, and one shard had no leader for a whole minute. A candidate got 300 to 600 ms and then stood again,
+so its votes always came for a term that it had left. A longer fixed timeout would make every split vote cost more. A timeout that follows the node's own syncs would
+not see the voter's disk. So the first two elections get the same time as before, and each further one twice as long as the last, up to sixteen times.
+With one write in 0.9 s on both surviving disks, the old code had no leader after a minute in five runs of five. The new code committed again in all five, which took 25 to 29 s with the cluster's start, on an overloaded machine.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -43,6 +44,37 @@ func TestALeaderWhoseDiskHangsCommitsAndHandsOver(t *testing.T) {
 		return nil
 	})
 	c.want(0, "k", "v")
+}
+
+// slowLog has the node's log finish one write in each period, until stop is called.
+func (n *testNode) slowLog(period time.Duration) (stop func()) {
+	log := n.engine.Load().wal
+	ctx, cancel := context.WithCancel(n.c.Context())
+	var pauses sync.WaitGroup
+	pauses.Go(func() {
+		for ctx.Err() == nil {
+			resume := log.Pause()
+			time.Sleep(period)
+			resume()
+		}
+	})
+	return func() {
+		cancel()
+		pauses.Wait()
+	}
+}
+
+func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	leader := c.write(0, "k", "v")
+	for _, n := range c.others(leader) {
+		defer n.slowLog(2 * electionTimeout)()
+	}
+	leader.stop()
+	c.write(0, "k", "later")
 }
 
 func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {

@@ -23,7 +23,9 @@ const (
 	// A pre-vote is repeated after this long, and then less and less often.
 	firstPreVoteRetry = 75 * time.Millisecond
 	// An election gets between this long and twice as long, for two syncs and a round trip.
+	// From the third in a row, each gets twice as long as the last, or slow disks would never finish one.
 	electionTimeout = 300 * time.Millisecond
+	mostDoublings   = 4
 	// A timer that is this late shows that this process stood still, and not the leader.
 	// The messages that came meanwhile then get as long to be read.
 	ownPause = 30 * time.Millisecond
@@ -43,6 +45,7 @@ type detector struct {
 	notBefore time.Time
 	retry     time.Duration
 	ownTerm   uint64
+	elections int // since the last that had a winner
 }
 
 func newDetector(now time.Time, term uint64) *detector {
@@ -69,6 +72,16 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	d.hungUp = false
 	d.notBefore = time.Time{}
 	d.retry = firstPreVoteRetry
+	d.elections = 0
+}
+
+// leads notes that the replica is the leader itself. Once it has stepped down, it leaves the others time to elect one.
+func (d *detector) leads(now time.Time, term uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ownTerm = term
+	d.notBefore = now.Add(electionTimeout)
+	d.elections = 0
 }
 
 // hangUp notes that a replica has ended its connection and refuses another.
@@ -116,7 +129,9 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if ownTerm > max(d.ownTerm, d.term) { // an election is under way
-		d.notBefore = now.Add(electionTimeout + rand.N(electionTimeout))
+		d.elections++
+		timeout := electionTimeout << min(max(d.elections-2, 0), mostDoublings)
+		d.notBefore = now.Add(timeout + rand.N(timeout))
 	}
 	d.ownTerm = ownTerm
 	wait := max(d.lastSign.Add(d.timeout()).Sub(now), d.notBefore.Sub(now))

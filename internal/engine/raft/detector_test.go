@@ -67,3 +67,28 @@ func TestTheDetectorLeavesTimeForAnElection(t *testing.T) {
 		t.Error("a deposed leader keeps it from standing")
 	}
 }
+
+func TestElectionsThatFailGetLongerUntilOneHasAWinner(t *testing.T) {
+	now := time.Now()
+	d := newDetector(now, 7)
+	term := uint64(7)
+	elect := func(timeouts time.Duration) {
+		t.Helper()
+		term++
+		got := standsAfter(d, now, term)
+		if got < timeouts*electionTimeout || got > 2*timeouts*electionTimeout {
+			t.Errorf("the election of term %d gets %v", term, got)
+		}
+		now = now.Add(got)
+	}
+	for _, won := range []func(){
+		func() { d.heard(now, 1, term) },
+		func() { d.leads(now, term) },
+	} {
+		for _, timeouts := range []time.Duration{1, 1, 2, 4, 8, 16, 16} {
+			elect(timeouts)
+		}
+		won()
+	}
+	elect(1)
+}

@@ -137,8 +137,7 @@ func (r *replica) addHeartbeat(b *beat, p heartbeat) {
 }
 
 func (r *replica) beatAsLeader(b *beat, term uint64) {
-	r.detector.postpone(b.now.Add(electionTimeout))
-	r.detector.untilStanding(b.now, term)
+	r.detector.leads(b.now, term)
 	if b.late {
 		r.hadQuorum = b.now // the answers may be waiting to be read
 	}
