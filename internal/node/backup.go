@@ -16,9 +16,9 @@ import (
 // generationInterval is how often a node looks for a restore.
 const generationInterval = 2 * time.Second
 
-// watchGeneration ends the node once a restore has handed the repository to another
-// cluster, in case the operator has left this one running, so that it acknowledges no
-// more that the new cluster will not have.
+// watchGeneration stops the node once a restore has handed the repository to another cluster. If
+// the operator has left this cluster running, it must stop acknowledging writes that the new
+// cluster will not have.
 func (n *node) watchGeneration(ctx context.Context) error {
 	for clock.Sleep(ctx, generationInterval) {
 		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -31,7 +31,7 @@ func (n *node) watchGeneration(ctx context.Context) error {
 	return nil
 }
 
-// keepBackups lets a shard be backed up. Shard 0 also keeps the schedule.
+// keepBackups sets up a shard so that it can be backed up. On shard 0 it also runs the schedule.
 func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	local.Backup = &backup.Shard{
 		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Log: local.Collector.Log,

@@ -15,7 +15,7 @@ import (
 
 const fitnessInterval = 250 * time.Millisecond
 
-// reportFitness keeps the engine told of how fit this node is to lead, until ctx ends.
+// reportFitness tells the engine how fit this node is to lead, repeatedly until ctx ends.
 func (n *node) reportFitness(ctx context.Context) error {
 	var history cluster.FitnessHistory
 	var last cluster.Fitness
@@ -40,8 +40,8 @@ func (n *node) reportFitness(ctx context.Context) error {
 	return nil
 }
 
-// impairment returns the worst of the faults that may come and go. A new kind of
-// them needs only a line here.
+// impairment returns the worst of the node's present faults, among those that may come and go. To
+// add a new kind, add a check here.
 func (n *node) impairment() (cluster.Impairment, string) {
 	if err := n.layers.Unusable(); err != nil {
 		return cluster.NoStore, err.Error()

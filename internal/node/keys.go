@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/security/proof"
 )
 
-// openKeyring waits for the root keys. It comes before the engine, so that no shard
-// has run in a repository that has none.
+// openKeyring waits for the root keys. It runs before the engine starts, so that no shard ever runs
+// in a repository that has no keyring.
 func (n *node) openKeyring(ctx context.Context) error {
 	options := keyring.Options{
 		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: filepath.Join(n.config.Dir, "keyring.json"), Log: n.log,
@@ -26,8 +26,9 @@ func (n *node) openKeyring(ctx context.Context) error {
 	return err
 }
 
-// reportNoMasterKey makes it a problem only on a node that has a credential. Any other
-// node gives a layer's key to whoever asks, so its operator has chosen to keep no secrets.
+// reportNoMasterKey logs that there is no master key. It reports that as a problem only on a node
+// that has a credential. Any other node gives a layer's key to whoever asks, so its operator has
+// chosen to keep no secrets.
 func (n *node) reportNoMasterKey() {
 	const what = "the node has no master key, so whoever can read the bucket can read every snapshot and forge API keys"
 	n.log.Warn(what + "; see docs/how-to/encryption.md")
@@ -38,8 +39,9 @@ func (n *node) reportNoMasterKey() {
 	}
 }
 
-// newProofSigner mixes in the first store's secret key, if the config has one, so that
-// changing that key after a node was stolen also voids the thief's proofs.
+// newProofSigner returns the signer of proofs. Its secret includes the first store's secret key, if
+// the config has one, so that changing that key after a node was stolen also invalidates the
+// thief's proofs.
 func (n *node) newProofSigner() (*proof.Signer, error) {
 	key, err := n.keys.Ring().Subkey(keyring.Proofs, 1)
 	if err != nil {

@@ -26,11 +26,12 @@ import (
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
-// cachedRows takes about 4 MB for each shard that the node leads.
+// cachedRows is how many rows an arbiter caches. They take about 4 MB for each shard that the node
+// leads.
 const cachedRows = 1 << 13
 
-// lead takes one epoch after another, for as long as the engine says to try.
-// Nothing in memory outlives an epoch.
+// lead runs one epoch after another, for as long as the engine says that this node should try to
+// lead. Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 	for interval := time.Duration(0); clock.Sleep(ctx, interval); {
 		began := time.Now()
@@ -86,7 +87,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		local.Grants = n.guard.Grants
 		local.Admission = shard.NewAdmission(n.governor)
 	}
-	local.Well = func() bool { return n.fitToLead() && local.Serving() == nil }
+	local.Healthy = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	epoch := ctx
 	group, ctx := errgroup.WithContext(epoch)
@@ -112,8 +113,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	return cmp.Or(context.Cause(epoch), err)
 }
 
-// leave has each shard that loses its majority with this node write a final record.
-// If one cannot, the node stops all the same, and that shard's next start takes longer.
+// leave prepares for a clean stop. Each shard that will lose its majority when this node stops
+// writes a final ownership record. If one cannot, the node stops all the same, and that shard's
+// next start takes longer.
 func (n *node) leave(ctx context.Context) {
 	const timeout = 3 * time.Second
 	shards := n.engine.Leave(ctx)
@@ -131,16 +133,16 @@ func (n *node) leave(ctx context.Context) {
 	wg.Wait()
 }
 
-// watchHosts gives shard 0 its watch, and starts the fence agent's rounds.
+// watchHosts starts shard 0's failure detector, and the fence agent's rounds.
 func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	hostList := n.config.Hosts
-	local.Watch = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
+	local.Detector = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
 	group.Go(func() error {
-		task.Run(ctx, n.log, local.Watch.Tasks())
+		task.Run(ctx, n.log, local.Detector.Tasks())
 		return nil
 	})
 	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {
-		fencer := &hosts.Fencer{Detector: local.Watch, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
+		fencer := &hosts.Fencer{Detector: local.Detector, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
 		group.Go(func() error {
 			fencer.Run(ctx)
 			return nil

@@ -56,10 +56,11 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))
 }
 
-// dirFormat tells a directory from those of versions that kept no ownership records.
+// dirFormat distinguishes a directory from those of versions that kept no ownership records.
 const dirFormat = " format 2"
 
-// repositoryFile has a checksum, to tell damage from another repository's name.
+// repositoryFile returns the text of the file that names a directory's repository. It has a
+// checksum, so that a damaged name is not mistaken for another repository's.
 func repositoryFile(r ids.Repository) string {
 	return fmt.Sprintf("%s %08x%s\n", r, crc32.ChecksumIEEE([]byte(r)), dirFormat)
 }

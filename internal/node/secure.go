@@ -23,8 +23,8 @@ func (n *node) loadCredential() (err error) {
 	return n.credential.Serves(n.config.Host())
 }
 
-// secure puts TLS and the guard before s, if the node has a credential, and
-// returns the way to run it.
+// secure puts TLS and the guard in front of s, if the node has a credential. It returns the
+// function that runs the server.
 func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Listener) error) {
 	if n.credential == nil {
 		s.Handler = auth.ProtectOpen(s.Handler, append(n.config.Aliases, n.config.Host()))
@@ -47,8 +47,9 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 // acceptedKey is for the time at which a connection was accepted.
 type acceptedKey struct{}
 
-// hangUpAfterRenewal ends the connections on which the node showed an earlier certificate, each
-// after its next reply. The other nodes would stop believing them once that expires or is revoked.
+// hangUpAfterRenewal ends the connections on which the node presented an earlier certificate, each
+// after its next reply. The other nodes would stop trusting those connections once that certificate
+// expires or is revoked.
 func (n *node) hangUpAfterRenewal(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if req.Context().Value(acceptedKey{}).(time.Time).Before(n.credential.Renewed()) {
@@ -58,7 +59,7 @@ func (n *node) hangUpAfterRenewal(next http.Handler) http.Handler {
 	})
 }
 
-// watchCredential takes up a renewed certificate, and reports one that needs renewing.
+// watchCredential loads a renewed certificate, and reports one that needs renewing.
 func (n *node) watchCredential(ctx context.Context) {
 	const kind = "credential"
 	const advice = "issue another with `tidemark certs issue node`, and move it over the node's file; it needs no restart"

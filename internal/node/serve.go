@@ -47,14 +47,15 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       log.New(&serverLog{log: n.log, limiter: rate.NewLimiter(1, 20)}, "", 0),
 		HTTP2: &http.HTTP2Config{
-			// Enough that a shard's failover does not clog a busy connection. With more,
-			// net/http slows down, and clients open no other (journal/stock-clients.md).
+			// This is enough that the calls which wait during a shard's failover do not block a
+			// busy connection. With more streams, net/http slows down, and clients do not open a
+			// second connection (journal/stock-clients.md).
 			MaxConcurrentStreams: server.MaxStreams,
 			// These bound what a connection buffers before any handler has counted it.
 			MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10,
 			WriteByteTimeout: requestTimeout,
 		},
-		// Close does not reach upgraded connections.
+		// Server.Close does not close upgraded connections, so they end with this context.
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return auth.ConnContext(limit.ConnContext(ctx, c), c)
@@ -93,7 +94,8 @@ func allowLongCalls(next http.Handler) http.Handler {
 	})
 }
 
-// watchCallers hangs up on strangers, and reports what callers have lately run into.
+// watchCallers closes connections that have no valid credential, and reports the limits that
+// callers have recently hit.
 func (n *node) watchCallers(ctx context.Context, listener *limit.Listener) {
 	for clock.Sleep(ctx, sweepEvery) {
 		listener.Sweep(time.Now())

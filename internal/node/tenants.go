@@ -34,7 +34,8 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 	})
 }
 
-// openHostList gives the node its copy of the holders' hosts, and returns the work that this needs.
+// openHostList sets up the node's copy of which host each holder belongs to. It returns any task
+// that must run to keep the copy fresh.
 func (n *node) openHostList() []task.Task {
 	if n.guard != nil {
 		n.hosts = n.guard.HostList()

@@ -24,9 +24,9 @@ const (
 	maxCalls      = 16384
 	maxStoreCalls = 8192
 
-	// One shard gets a third of each, so that a hot or stalled one leaves room for
-	// the rest. Its calls to the store then also fit into its arbiter's queue with
-	// room to spare, should the store answer them all at once.
+	// One shard may use a third of each limit, so that a busy or stalled shard leaves room for the
+	// rest. It also means that the shard's calls to the store fit into its arbiter's queue, even if
+	// the store answers them all at once.
 	shardShare = 3
 
 	// MaxStreams is how many calls an HTTP/2 connection carries at once. A client

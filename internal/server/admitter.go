@@ -14,8 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
-// An admitter is what every call comes in by, as an HTTP request or on a mux connection. It
-// bounds the number and the length of calls, and times them.
+// An admitter is the admission control that every call passes, whether it is an HTTP request or
+// comes on a mux connection. It limits the number and the duration of calls, and records their
+// latency.
 type admitter struct {
 	inProgress   [classes]atomic.Int64
 	storeStreams streamCounts
@@ -30,7 +31,8 @@ func newAdmitter() *admitter {
 	}, []string{"method", "reason"})}
 }
 
-// An origin is the context of a call that came in by the admitter.
+// An origin is the context of a call that has passed the admitter. It records where the call came
+// from, and where it was relayed to.
 type origin struct {
 	context.Context
 	class     class

@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Admin returns the way for this node to make an operator's calls.
+// Admin returns a client with which this node makes admin calls itself.
 func (r *Router) Admin() api.AdminServiceClient { return calls{Router: r} }
 
 func (c calls) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {

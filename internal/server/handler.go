@@ -35,7 +35,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	services := calls{Router: r, inbound: true}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
-		connect.WithCompressMinBytes(maxRequest), // replies are mostly checksums
+		connect.WithCompressMinBytes(maxRequest), // never compress, because replies are mostly checksums
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(admitter.intercept)),
 		connect.WithRecover(func(_ context.Context, call connect.Spec, _ http.Header, value any) error {

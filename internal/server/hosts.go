@@ -8,8 +8,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// copyOfHosts answers ListHosts without shard 0. Another node is given this node's
-// copy, and this node's own guard the longest of the others'.
+// copyOfHosts answers ListHosts without shard 0. If another node is asking, it returns this node's
+// copy. If this node's own guard is asking, it asks the other nodes and returns the longest of
+// their copies.
 func (c calls) copyOfHosts(ctx context.Context, req *api.ListHostsRequest) *api.ListHostsResponse {
 	longest := &api.ListHostsResponse{}
 	if c.guard == nil {
@@ -25,7 +26,7 @@ func (c calls) copyOfHosts(ctx context.Context, req *api.ListHostsRequest) *api.
 	var wg sync.WaitGroup
 	for i, url := range nodes {
 		if url != c.config.URL {
-			wg.Go(func() { pages[i], _ = c.peer(url).ListHosts(ctx, req) }) // some are down
+			wg.Go(func() { pages[i], _ = c.peer(url).ListHosts(ctx, req) }) // nodes that are down are ignored
 		}
 	}
 	wg.Wait()

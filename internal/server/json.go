@@ -10,13 +10,14 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// jsonCodec is protojson with a short cut for chains, on which it would spend
-// more than the rest of the call takes (journal/stock-clients.md).
+// jsonCodec is protojson with a fast path for chains. On those, protojson would take longer than
+// all the rest of the call (journal/stock-clients.md).
 type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-// Unmarshal refuses unknown fields, because a misspelt parent would make a root.
+// Unmarshal refuses unknown fields. Otherwise a request with a misspelt "parent" would silently
+// start a new chain.
 func (jsonCodec) Unmarshal(data []byte, into any) error {
 	return protojson.Unmarshal(data, into.(proto.Message))
 }
@@ -49,7 +50,8 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 	return append(b[:len(b)-1], "]}"...), nil
 }
 
-// appendLayer leaves any but a usual layer to protojson.
+// appendLayer appends a layer as JSON. It encodes the common case by hand, and leaves anything
+// unusual to protojson.
 func appendLayer(b []byte, l *api.Layer) ([]byte, error) {
 	spec := l.Spec
 	get := l.Transfer

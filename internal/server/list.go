@@ -33,7 +33,8 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 	return &api.ListSnapshotsResponse{Snapshots: snapshots, NextPageToken: next}, err
 }
 
-// sharedPeers lists snapshots in the turns of one share.
+// sharedPeers is a client that charges its listings of snapshots to one caller's share (see package
+// fair).
 type sharedPeers struct {
 	api.PeerServiceClient
 	share string

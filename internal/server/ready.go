@@ -9,8 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Serving returns why the shard grants nothing although its leader runs, or nil.
-// Anybody can make a node call it, so it must not commit, block or ask the store.
+// Serving returns nil if the shard grants, or else the reason why it does not even though its
+// leader runs. Anybody can make a node call it, so it must not commit, block or ask the store.
 func (l *Local) Serving() error {
 	view := l.Arbiter.Committed()
 	state := view.State()
@@ -33,9 +33,9 @@ func (r *Router) readiness(rejoined func() error) http.HandlerFunc {
 	}
 }
 
-// useful returns nil if one of the shards that this node leads is serving. A node
-// that leads none only has to know of a leader to relay to. No single shard can
-// therefore take every node out of a load balancer.
+// useful returns nil if one of the shards that this node leads is serving. A node that leads none
+// only has to know of some leader to relay to. So the failure of a single shard cannot make every
+// node unready and take them all out of a load balancer.
 func (r *Router) useful() error {
 	var notServing error
 	canRelay := false

@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/recoverer"
 )
 
-// Recover says what the shards have dropped, once they have recovered (I12).
+// Settle returns what the shards have dropped, once they have recovered (I12).
 func (c calls) Settle(ctx context.Context, _ *api.SettleRequest) (*api.SettleResponse, error) {
 	dropped, err := recoverer.Result(ctx, c.Peers())
 	return &api.SettleResponse{Shards: dropped}, err

@@ -12,18 +12,20 @@ import (
 // outlasts a failover, and a VM whose URLs have expired waits this long.
 const shardWait = 1500 * time.Millisecond
 
-// GetHold always asks the hold's shard first, so a proof is of no use to a former
-// holder while that shard is well.
+// GetHold always asks the hold's shard first, so a proof is of no use to a former holder while that
+// shard is healthy.
 func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
 	getHold := via((*Local).GetHold, (*peer).GetHold)
 	if len(req.Proof) == 0 {
 		return getHold.byID(ctx, c, "hold", req.Hold, req)
 	}
-	// The caller must not cut the wait short, or it could make a shard that is well seem not to answer.
+	// Ignore the caller's deadline. Otherwise it could cut the wait short, and make a healthy shard
+	// seem to be down.
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardWait)
 	defer cancel()
 	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared})
-	// Overload counts too, because the calls that wait for a dead shard soon fill its room.
+	// Overload counts as no answer too, because the calls that wait for a dead shard soon reach
+	// that shard's limit.
 	if !api.ReasonOf(unanswered).Retryable() {
 		return reply, unanswered
 	}

@@ -1,6 +1,6 @@
-// Package server is a node's HTTP face. It answers every call, by handing it
-// to the shard that decides it: on this node if it leads that shard, and
-// otherwise on the node that does.
+// Package server is a node's HTTP API. It answers every call by routing it to the shard that
+// decides it, which is on this node if the node leads that shard, and otherwise on the node that
+// does.
 package server
 
 import (
@@ -30,12 +30,12 @@ import (
 )
 
 const (
-	// fromHeader names the node that sent a call. Such a call is never
-	// relayed again, so stale hints cannot make it go round.
+	// fromHeader names the node that sent a call. Such a call is never relayed again, so stale
+	// hints cannot send it in a loop.
 	fromHeader = auth.FromHeader
 
-	// leaderWait is how long a call waits for its shard to have a leader. It
-	// covers a failover, so that a client as simple as curl rides it out.
+	// leaderWait is how long a call waits for its shard to have a leader. It covers a failover, so
+	// that a client as simple as curl does not see it.
 	leaderWait = 3 * time.Second
 )
 
@@ -49,8 +49,8 @@ type Local struct {
 	Backup     *backup.Shard
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
-	Watch      *hosts.Detector  // only on shard 0
-	Schedule   *backup.Schedule // likewise, if there is one
+	Detector   *hosts.Detector  // only on shard 0
+	Schedule   *backup.Schedule // only on shard 0, and if backups are scheduled
 }
 
 // A Router knows where each shard is.
@@ -66,13 +66,13 @@ type Router struct {
 	engine     engine.Engine
 	client     *peerClient
 	observer   *status.Observer // set by Mount
-	guard      *auth.Guard      // likewise, if there is one
+	guard      *auth.Guard      // set by Mount; nil on a node with no credential
 
 	local          [ids.MaxShards]atomic.Pointer[Local]
 	inProgress     [ids.MaxShards][classes]atomic.Int64
 	awaitingLeader [classes]atomic.Int64
-	// leaderless has the calls that wait for their shard to answer, and relaying
-	// those that have waited for a while on its leader.
+	// For each shard, leaderless has the calls that wait for it to have a leader. relaying has the
+	// relayed calls that have been slow, and that are cancelled if the leader changes.
 	leaderless, relaying [ids.MaxShards]waitList
 	listed               atomic.Int32 // shard 0 has listed at least this many
 	peers                sync.Map     // URL → *peer
@@ -94,10 +94,10 @@ func (r *Router) Lead(local *Local) (resign func()) {
 	return func() { r.local[local.ID].CompareAndSwap(local, nil) }
 }
 
-// Peers returns the way for this node's shards to call the others.
+// Peers returns the client with which this node's shards call the others.
 func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
 
-// Catalog returns the way for this node's guard to look things up.
+// Catalog returns the client with which this node's guard looks things up.
 func (r *Router) Catalog() auth.Catalog { return calls{Router: r} }
 
 // calls implements the services, for calls from outside if inbound is set,
@@ -173,7 +173,7 @@ func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req 
 		if err == nil {
 			return reply, true, nil
 		}
-		if shard.Passing(err) {
+		if shard.Transient(err) {
 			return nil, false, err
 		}
 		return nil, true, shard.Explain(err)
@@ -190,8 +190,8 @@ func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req 
 	return reply, true, err
 }
 
-// relay gives up on a node as soon as another is said to lead, because a
-// frozen node neither answers nor hangs up.
+// relay forwards a call to a shard's leader. It gives up as soon as another node is said to lead,
+// because a frozen node neither answers nor closes its connection.
 func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, leader string, req *Req) (*Reply, error) {
 	const lookAfter = 50 * time.Millisecond // most calls are over by then
 	ctx, cancel := context.WithCancel(ctx)
@@ -204,7 +204,8 @@ func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, le
 	return m.remote(c.peer(leader), ctx, req)
 }
 
-// fromShard reports whether a peer's reply is that of the shard.
+// fromShard reports whether a peer's reply came from the shard itself, and is not a network error
+// or a statement that the peer does not lead it.
 func fromShard(err error) bool {
 	_, stated := api.StatedReason(err)
 	return err == nil || stated && !api.IsElsewhere(err)
@@ -218,8 +219,8 @@ func (c calls) nameLeader(ctx context.Context, leader string) {
 	}
 }
 
-// checkListed asks shard 0 before it denies that a shard exists, because this
-// node's own knowledge may be stale.
+// checkListed returns an error if a shard does not exist. It asks shard 0 before it says so,
+// because this node's own knowledge may be stale.
 func (r *Router) checkListed(ctx context.Context, shard uint32) error {
 	if shard == 0 || shard < uint32(r.listed.Load()) || shard < ids.MaxShards && r.engine.Leader(ids.Shard(shard)) != "" {
 		return nil

@@ -197,15 +197,16 @@ func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsho
 
 // Heartbeat notes that a holder lives.
 func (l *Local) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return l.Watch.Heartbeat(ctx, req)
+	return l.Detector.Heartbeat(ctx, req)
 }
 
-// ListHolders adds what only the watch knows.
+// ListHolders adds to the shard's answer how long each holder has been silent, which only the
+// failure detector knows.
 func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	reply, err := l.Shard.ListHolders(ctx, req)
 	for _, h := range reply.GetHolders() {
 		if id, err := ids.ParseHolder(h.Id); err == nil && h.Watched {
-			h.UnheardMs = l.Watch.Unheard(id.Number).Milliseconds()
+			h.UnheardMs = l.Detector.Unheard(id.Number).Milliseconds()
 		}
 	}
 	return reply, err
@@ -227,8 +228,8 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	status.Problems = append(status.Problems, l.Scrubber.Problems()...)
 	status.Problems = append(status.Problems, l.Accountant.Problems()...)
 	status.Problems = append(status.Problems, l.Retention.Problems()...)
-	if l.Watch != nil {
-		status.Problems = append(status.Problems, l.Watch.Problems()...)
+	if l.Detector != nil {
+		status.Problems = append(status.Problems, l.Detector.Problems()...)
 	}
 	if l.Schedule != nil {
 		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
@@ -237,7 +238,8 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	return status, nil
 }
 
-// ResumeCollector makes its caller wait while the engine's alarm would undo the resume.
+// ResumeCollector fails with a retryable error while the engine reports trouble, because its alarm
+// would pause the collector again at once.
 func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
 	if err := l.Collector.Trouble(); err != nil {
 		return nil, api.Errorf(api.Unavailable, "the collector stays paused while this alarm rings: %v", err)
@@ -245,8 +247,9 @@ func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return l.Shard.ResumeCollector(ctx, req)
 }
 
-// ListShardSnapshots does not call a shard intact while the store will not send one of its
-// layers. That raises no alarm, but it is how some stores answer for an object that they have lost.
+// ListShardSnapshots refuses a listing with OnlyIfIntact while the store fails to send one of the
+// shard's layers. Such a failure raises no alarm, but it is how some stores answer for an object
+// that they have lost.
 func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	if req.Request.GetOnlyIfIntact() && len(l.Scrubber.Problems()) > 0 {
 		return nil, api.Errorf(api.InvalidArgument, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable; run tidemark fsck", l.ID)

@@ -21,7 +21,7 @@ func (c calls) ExplainLayer(ctx context.Context, req *api.ExplainLayerRequest) (
 	return c.observer.Explain(ctx, req)
 }
 
-// These are the parts.
+// These calls return the parts.
 
 func (c calls) DescribeNode(context.Context, *api.DescribeNodeRequest) (*api.NodeStatus, error) {
 	return c.observer.Describe(), nil

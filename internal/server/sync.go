@@ -19,8 +19,8 @@ const (
 	syncSpacing = 100 * time.Millisecond
 )
 
-// A syncRound has every shard report to shard 0. Any tenant can ask for one, and it is a call
-// to each shard, so all who ask at about the same time share it.
+// A syncRound has every shard report to shard 0. It costs a call to each shard, and any tenant can
+// trigger one, so callers that ask at about the same time share one round.
 type syncRound struct {
 	done    chan struct{}
 	pending []uint32

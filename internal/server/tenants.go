@@ -121,7 +121,7 @@ func (c calls) ReadClock(context.Context, *api.ReadClockRequest) (*api.ReadClock
 	return &api.ReadClockResponse{NowUnixMs: c.Clock.Wall().UnixMilli()}, nil
 }
 
-// Clocks returns the way for retention to tell the time.
+// Clocks returns the clocks from which retention tells the time.
 func (r *Router) Clocks() retention.Clocks {
 	return retention.Clocks{
 		Self:  r.config.URL,
@@ -139,7 +139,8 @@ func (l *Local) SyncUsage(ctx context.Context, _ *api.SyncUsageRequest) (*api.Sy
 	return &api.SyncUsageResponse{}, l.Accountant.Sync(ctx)
 }
 
-// CheckKept vouches for nothing while the store will not send one of the shard's layers, as in ListShardSnapshots.
+// CheckKept fails while the store fails to send one of the shard's layers, for the same reason as
+// ListShardSnapshots.
 func (l *Local) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	if len(l.Scrubber.Problems()) > 0 {
 		return nil, api.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable", l.ID)

@@ -19,9 +19,9 @@ import (
 
 const maxRequest = 1 << 20
 
-// validate counts a call's memory against its caller's account, and refuses a
-// request that is too big or is bad JSON. Connect would refuse those too, but
-// with no reason, and the first as if it were overload.
+// validate counts a call's memory against its caller's account, and refuses a request that is too
+// big or is bad JSON. Connect would refuse those too, but with no reason, and would report one that
+// is too big as overload.
 func validate(next http.Handler) http.Handler {
 	errors := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -30,7 +30,8 @@ func validate(next http.Handler) http.Handler {
 		message, err := call.admit(req)
 		if err != nil {
 			call.release()
-			// A client that is still sending would see a broken connection, and not the reason.
+			// Read the rest of the body. Otherwise a client that is still sending would see a
+			// broken connection instead of the reason.
 			_, _ = io.CopyN(io.Discard, req.Body, maxRequest)
 			_ = errors.Write(w, req, err) // the client has gone
 			return
@@ -73,7 +74,8 @@ func (c *meteredCall) Flush() {
 	_ = http.NewResponseController(c.ResponseWriter).Flush() // the client has gone
 }
 
-// admit returns the request's body, having reserved all that decoding it will take.
+// admit reads and returns the request's body, and reserves all the memory that decoding it will
+// take.
 func (c *meteredCall) admit(req *http.Request) ([]byte, error) {
 	procedure := req.URL.Path
 	input := inputOf(procedure)
@@ -127,8 +129,8 @@ func inputOf(procedure string) protoreflect.MessageType {
 	return input
 }
 
-// read reserves memory as the bytes arrive, so a request that stalls keeps only
-// about what it has sent. If r fails, the error has the given reason.
+// read reads a request, and reserves memory only as the bytes arrive. So a request that stalls
+// holds only about as much as it has sent. If r fails, the error has the given reason.
 func (c *meteredCall) read(r io.Reader, failure api.Reason) ([]byte, error) {
 	var data []byte
 	for len(data) <= maxRequest {

@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// lookEvery is how often one of the calls on a waitList looks again. A handover
-// is over in a few milliseconds.
-const lookEvery = 3 * time.Millisecond
+// pollEvery is how often one of the calls on a waitList checks for the change. A leadership
+// transfer takes only a few milliseconds.
+const pollEvery = 3 * time.Millisecond
 
-// A waitList has the calls that wait for one change, such as a shard getting a
-// leader. However many they are, only one at a time wakes up to look, and it
-// wakes the others when it has seen the change. Its zero value is ready.
+// A waitList has the calls that wait for one change, such as a shard getting a leader. However many
+// they are, only one at a time wakes up to check, and it wakes the others when it has seen the
+// change. Its zero value is ready.
 type waitList struct {
 	mu    sync.Mutex
-	turn  chan struct{} // has a value while some call waits to look
+	turn  chan struct{} // a lock, held by the call that will check next
 	woken chan struct{} // closed by wakeAll
 }
 
@@ -32,7 +32,8 @@ func (w *waitList) until(ctx context.Context, happened func() bool) {
 	}
 }
 
-// wait reports whether it was the caller's turn to look.
+// wait blocks until the caller should check for the change. It reports whether the caller was the
+// one that polled, rather than being woken.
 func (w *waitList) wait(ctx context.Context) (looking bool) {
 	w.mu.Lock()
 	if w.turn == nil {
@@ -52,14 +53,14 @@ func (w *waitList) wait(ctx context.Context) (looking bool) {
 		return false
 	}
 	select {
-	case <-time.After(lookEvery):
+	case <-time.After(pollEvery):
 		return true
 	case <-woken:
 		return false
 	}
 }
 
-// wakeAll has every call that waits look at once.
+// wakeAll makes every waiting call check at once.
 func (w *waitList) wakeAll() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

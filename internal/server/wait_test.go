@@ -26,7 +26,7 @@ func TestWaitingCallsLookOneAtATimeAndAreWokenTogether(t *testing.T) {
 		})
 	}
 	time.Sleep(200 * time.Millisecond)
-	if got, most := looks.Load(), int64(time.Since(began)/lookEvery); got > most {
+	if got, most := looks.Load(), int64(time.Since(began)/pollEvery); got > most {
 		t.Errorf("the calls looked %d times, where one call alone would look %d times", got, most)
 	}
 	changed.Store(true)

@@ -50,11 +50,13 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	})
 }
 
-// allWhole fails while any shard is recovering, or has layers that its recovery found
-// missing. A link whose parent is gone or unsealed has no hold on it, so a shard that
-// resumed deletion meanwhile could free the rest of a chain that nobody has given up (I13).
+// allWhole returns an error while any shard is recovering, or has layers that its recovery found
+// missing. A link whose parent is gone or unsealed has no hold on that parent. So if a shard
+// resumed deletion meanwhile, it could delete the rest of a chain that no operator has given up
+// (I13).
 func (s *Shard) allWhole(ctx context.Context) error {
-	for shard, shards := uint32(0), uint32(1); shard < shards; shard++ {
+	shards := uint32(1)
+	for shard := uint32(0); shard < shards; shard++ {
 		other, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: shard})
 		switch {
 		case err != nil:

@@ -26,9 +26,9 @@ type Admission struct {
 // NewAdmission returns the queues for one shard. The governor is the node's.
 func NewAdmission(governor *fair.Governor) Admission {
 	return Admission{
-		// So one host has only a few calls ahead of its tenant's other hosts.
+		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
 		callers: fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
-		// That is enough for 25,000 requests a second if a commit takes 10 ms. The calls
+		// 256 places are enough for 25,000 requests a second if a commit takes 10 ms. The calls
 		// that wait must fit well within the server's limit for a shard.
 		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
@@ -36,7 +36,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 	}
 }
 
-// turns are those of one request.
+// turns are the turns that one request has in the two queues.
 type turns struct{ caller, tenant *fair.Turn }
 
 func (t turns) end() {
@@ -87,8 +87,9 @@ func tenantOf(caller *api.Caller, permit grants.Permit) string {
 	return ""
 }
 
-// verifyInTurn asks the store about some layers. A caller who has it look for layers that are not
-// there keeps its places for a while. That costs the caller nothing, so it could otherwise fill the store.
+// verifyInTurn asks the store about some layers, within the caller's share. If any of them is
+// missing or wrong, the call keeps its places for a while afterwards. Asking to seal layers that
+// were never uploaded costs a caller nothing, so it could otherwise flood the store with requests.
 func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []schema.Layer) (catalog.Verdicts, error) {
 	const (
 		mostPlaces     = 32 // so that one large layer does not stop its host's other checkpoints

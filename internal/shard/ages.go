@@ -15,7 +15,7 @@ import (
 // lookUpTimeout bounds how long a publish waits for another shard.
 const lookUpTimeout = 2 * time.Second
 
-// LookUpAge tells another shard's publish about the snapshot or layer that it names.
+// LookUpAge returns the age of the snapshot or layer that a publish on another shard names.
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
@@ -51,9 +51,8 @@ func parseFollows(id string) (string, error) {
 	return id, err
 }
 
-// timeToFollow returns the time that a new snapshot must come after, or 0. A
-// checkpoint does not fail for want of it: the present is later anyway, unless
-// several clocks are wrong at once.
+// timeToFollow returns the time that a new snapshot must come after, or 0. A checkpoint does not
+// fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
 func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 	if follows == "" {
 		return 0

@@ -16,9 +16,9 @@ import (
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
-// A request is authorised outside the order, before it is decided. The result goes into the
-// decision, which looks the token up first. So a retry gets its first answer with no grant,
-// and a denial becomes the token's outcome like any other refusal (I8).
+// A request is authorised outside the arbiter's order, before it is decided. The result goes into
+// the decision, which looks the token up first. So a retry gets its first answer even without its
+// grant, and a denial becomes the token's outcome like any other refusal (I8).
 
 // applyPermit puts the result of authorisation into a request for the catalog.
 func applyPermit(req *catalog.Request, permit grants.Permit, err error) {
@@ -59,7 +59,7 @@ func (s *Shard) forwardedPermit(forward *api.AddForwardedRequest) (grants.Permit
 	return permit, s.Grants.CheckWriting(permit.Terms)
 }
 
-// lookUps is the catalog as package grants sees it. This shard's own rows are read with no
+// lookUps gives package grants its view of the catalog. This shard's own rows are read with no
 // commit, since the commit of the decision that follows proves that they were current (I2).
 type lookUps struct{ *Shard }
 
@@ -115,7 +115,8 @@ func toStore(m proto.Message) string {
 	return string(encoded)
 }
 
-// stored undoes toStore. What it cannot read comes back empty, and empty terms allow nothing.
+// stored decodes what toStore has encoded. If that fails it returns an empty message, and empty
+// terms allow nothing.
 func stored[T any, M interface {
 	*T
 	proto.Message
@@ -130,7 +131,7 @@ func stored[T any, M interface {
 	return m
 }
 
-// actorOf is for the audit record. On a cluster with no credentials there is no caller.
+// actorOf encodes a caller for the audit log. On a cluster with no credentials there is no caller.
 func actorOf(caller *api.Caller) string {
 	return toStore(&api.Actor{Credential: caller.GetCredential(), Name: caller.GetName()})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/internal/security/keyring"
 )
 
-// offer wraps the encryption key that a request brings, if it brings one. The key is
-// no part of the request's identity, because the layer's kind determines it.
+// offer wraps the encryption key that a request has, if any. The key is not part of the request's
+// fingerprint, because the layer's kind determines it.
 func (s *Shard) offer(key []byte) (policy.OfferedKey, error) {
 	if len(key) == 0 {
 		return policy.OfferedKey{}, nil
@@ -34,8 +34,9 @@ func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 	}
 	key, err := s.Keys.Unwrap([]byte(hold.Key))
 	if errors.Is(err, keyring.ErrBadWrap) {
-		// No retry can help, and a holder that never learnt of its hold could not release it.
-		// It finds that it has no key, and fsck names the snapshot.
+		// Return the hold without a key, instead of an error. No retry could help, and a holder
+		// that never learnt of its hold could not release it. The holder finds that it has no key,
+		// and fsck names the snapshot.
 		return nil, nil
 	}
 	return key, err
@@ -54,7 +55,8 @@ func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 	return nil
 }
 
-// CheckKeys reports each snapshot whose key this node cannot unwrap, or does not fit its head.
+// CheckKeys reports each snapshot whose key this node cannot unwrap, or whose key does not match
+// its head.
 func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) error {
 	const page = 1000
 	view := s.Arbiter.Committed()

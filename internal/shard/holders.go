@@ -25,8 +25,8 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
-// ListHolders lists the lives of a host, or of all hosts. It runs on shard 0.
-// A page is too many reads for a decision, so it is read after the commit.
+// ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too
+// many reads for a decision, so it is read after the commit.
 func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	f := newForm("list")
 	host := f.text("host", req.Host, 0, maxName)
@@ -48,7 +48,8 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	}
 	reply := &api.ListHoldersResponse{}
 	if len(holders) > size {
-		holders, reply.NextPageToken = holders[:size], holders[size-1].ID.String()
+		reply.NextPageToken = holders[size-1].ID.String()
+		holders = holders[:size]
 	}
 	for _, h := range holders {
 		reply.Holders = append(reply.Holders, holderReply(h))
@@ -56,9 +57,9 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	return reply, nil
 }
 
-// ListHosts says whose the holders are, for package auth. It runs on shard 0.
+// ListHosts says which host each holder belongs to, for package auth. It runs on shard 0.
 func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
-	const page = 256 // it is read in the order, where grants wait for it
+	const page = 256 // small, because it is read in a decision, which grants wait for
 	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return registry.Hosts(tx, req.AfterHolder, page), nil })
 	return &api.ListHostsResponse{Hosts: hosts, More: len(hosts) == page}, err
 }
@@ -80,15 +81,15 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 		return tx.State.Shards, nil
 	})
 	if err == nil && shards > 0 {
-		err = s.drive(ctx, holder.Number, shards, map[int]error{})
+		err = s.deliverFence(ctx, holder.Number, shards, map[int]error{})
 	}
 	return &api.FenceHostResponse{}, err
 }
 
-// drive takes a fence to each shard that was on the list when it was recorded,
-// or later. One that is down does not keep it from the others, and is noted
-// in down so that the next fence need not wait for it.
-func (s *Shard) drive(ctx context.Context, holder uint32, shards int, down map[int]error) error {
+// deliverFence delivers a fence to each shard that was on the list when the fence was recorded, or
+// later. A shard that is down does not stop delivery to the others. It is recorded in down, so that
+// the next fence need not wait for it.
+func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, down map[int]error) error {
 	var failed error
 	for shard := 1; shard < shards; shard++ {
 		if down[shard] == nil {
@@ -104,13 +105,13 @@ func (s *Shard) drive(ctx context.Context, holder uint32, shards int, down map[i
 	return s.do(ctx, func(tx *catalog.Tx) { tx.FenceDriven(holder) })
 }
 
-// RefuseHolder brings a fence to this shard.
+// RefuseHolder applies a fence on this shard.
 func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
 	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
 }
 
-// Tasks returns the work that finishes fences, whoever started them, and
-// that keeps up with the other shards. It does batch things in a step.
+// Tasks returns the background tasks that finish fences, whoever started them, and that exchange
+// loads with the other shards. Each step handles up to batch items.
 func (s *Shard) Tasks(batch int) []task.Task {
 	drain := task.Task{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
 		if view := s.Arbiter.Committed(); !view.Draining() {
@@ -122,20 +123,21 @@ func (s *Shard) Tasks(batch int) []task.Task {
 	if s.ID != 0 {
 		return []task.Task{drain, compare}
 	}
-	return []task.Task{drain, compare, {Name: "drive fences", Step: s.driveAll}, {Name: "expire tickets", Step: s.expireIntents}}
+	return []task.Task{drain, compare, {Name: "drive fences", Step: s.deliverAllFences}, {Name: "expire tickets", Step: s.expireIntents}}
 }
 
-func (s *Shard) driveAll(ctx context.Context) (time.Duration, error) {
+func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	// The list is read after the fences, so it has every shard that they need.
-	holders, shards := view.Driving(maxPage), view.State().Shards
+	holders := view.Driving(maxPage)
+	shards := view.State().Shards
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
 	var failed error
 	down := map[int]error{}
 	for _, holder := range holders {
-		if err := s.drive(ctx, holder, shards, down); err != nil {
+		if err := s.deliverFence(ctx, holder, shards, down); err != nil {
 			failed = err
 		}
 	}

@@ -59,8 +59,8 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 			return reply, nil
 		}
 	}
-	// The hold keeps the chain, and chains never change, so it is read outside
-	// the order. That fails only if the hold has just ended, as a retry will say.
+	// The hold keeps the chain, and chains never change, so it is read outside the arbiter's order.
+	// That fails only if the hold has just ended, as a retry will say.
 	view := s.Arbiter.Committed()
 	entries := view.Chain(hold.Layer)
 	if view.Err() != nil {
@@ -106,8 +106,8 @@ func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx
 	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
 }
 
-// ListShardHolds lists a holder's holds on this shard. The scan may wade through
-// many that have ended, so it comes after the commit, where no grant waits for it.
+// ListShardHolds lists a holder's holds on this shard. The scan may have to skip many that have
+// ended, so it comes after the commit, where no grant waits for it.
 func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
 	f := newForm("list")
 	req := shardReq.Request

@@ -57,8 +57,9 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	}
 }
 
-// announce waits until shard 0 serves. Of two clusters that are founded on one bucket,
-// the one that has lost shard 0 must not win the other shards (I15).
+// announce records this shard in the bucket, but only once shard 0 serves. If two clusters are
+// founded on one bucket, the one that has lost the race for shard 0 must not win the other shards
+// (I15).
 func (s *Shard) announce(ctx context.Context) error {
 	if s.Announce == nil {
 		return nil

@@ -17,7 +17,8 @@ import (
 // must be read and that takes longer, each retry goes on where the last one stopped.
 const verifyTimeout = 10 * time.Second
 
-// AddLayers stacks open layers here, or has the shard that was chosen do it.
+// AddLayers adds open layers on this shard, or forwards the request to the shard that the catalog
+// has chosen.
 func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
 	add, err := s.parseAdd(req)
 	if err != nil {
@@ -28,7 +29,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	}
 	if add.Parent.Serial != 0 {
 		add.FewSiblings = !policy.HasManyChildren(s.Arbiter.Committed().View, add.Parent)
-		_, _ = s.Arbiter.Committed().Layer(add.Parent) // as in Pin
+		_, _ = s.Arbiter.Committed().Layer(add.Parent) // prefetch the row, so that the arbiter does not wait for it
 	}
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
 	applyPermit(&add.Request, permit, denied)
@@ -50,7 +51,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		}
 		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
 		forwardPermit(forward, permit, denied)
-		turn.end() // it takes another there
+		turn.end() // the request takes a new turn on the other shard
 		return s.Peers.AddForwarded(ctx, forward)
 	}
 	return s.addedReply(ctx, req, added)

@@ -38,7 +38,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 // linking decides a request that may need a link. Each time the decision
 // names a pending link, it makes that link's pin, and decides again.
 func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.LinkAnswer) (T, error)) (T, error) {
-	const attempts = 4 // more than two only if links die under the request
+	const attempts = 4 // more than two only if links are condemned meanwhile
 	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
 		answer := last
@@ -49,7 +49,8 @@ func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.L
 		}
 		last, err = s.askForLink(ctx, need.LinkPin)
 		if err != nil {
-			// The link's own reason must not pass for the request's.
+			// Use %v, so that the reason of the link's error is not mistaken for the request's
+			// final answer.
 			return result, fmt.Errorf("linking to %v: %v", need.Parent, err)
 		}
 	}

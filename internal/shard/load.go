@@ -13,13 +13,13 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// CompareLoads notes one shard's load, and returns all. It runs on shard 0.
+// CompareLoads records one shard's load, and returns the loads of all shards. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
 	if err := checkListable(req.Shard); err != nil {
 		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
-		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a forced start has lost its joining
+		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a forced start has lost the record of its joining
 		policy.HearLoad(&tx.Tx, parseLoad(req))
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
 		for _, l := range policy.Loads(&tx.Tx) {
@@ -29,8 +29,8 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 	})
 }
 
-// compareLoads tells this shard where it may forward to: which shards have
-// joined after it, and how each is doing.
+// compareLoads exchanges loads with shard 0. That tells this shard where it may forward to: which
+// shards have joined after it, and how busy each is.
 func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	type report struct {
 		load    schema.ShardLoad
@@ -43,14 +43,15 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return interval, err
 	}
-	if own.waiting { // a new leader forwards nothing until it has heard
+	if own.waiting { // a new leader forwards nothing until it knows the loads
 		interval = 200 * time.Millisecond
 	}
-	if s.Well != nil && !s.Well() {
+	if s.Healthy != nil && !s.Healthy() {
 		own.load = policy.Unwell(s.ID)
 	}
 	all, err := s.Peers.CompareLoads(ctx, loadMessage(own.load))
-	if err != nil || s.ID == 0 { // hearing them again would keep old loads fresh for ever
+	// Shard 0 must not record its own reply, or old loads would stay fresh for ever.
+	if err != nil || s.ID == 0 {
 		return interval, err
 	}
 	return interval, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {

@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// raceAttempts bounds the decisions of a naming or a deletion. They take more
-// than two only if they race with each other.
+// raceAttempts limits the decisions that setting a name or deleting a snapshot may take. They take
+// more than two only if they race with each other.
 const raceAttempts = 4
 
 // SetName points a name at a snapshot, or removes it. It runs on shard 0.
@@ -57,7 +57,7 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 }
 
-// PrepareSnapshot is the step of a naming that runs on the snapshot's shard.
+// PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, names.Prepare)
 }
@@ -104,7 +104,8 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	})
 	reply := &api.ListNamesResponse{}
 	if len(names) > size {
-		names, reply.NextPageToken = names[:size], names[size-1].Name
+		reply.NextPageToken = names[size-1].Name
+		names = names[:size]
 	}
 	for _, n := range names {
 		reply.Names = append(reply.Names, &api.Name{Name: n.Name, Snapshot: n.Snapshot.String()})
@@ -112,7 +113,7 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	return reply, err
 }
 
-// expireIntents tidies up after namings that were given up half way.
+// expireIntents removes the intents of SetName calls that were abandoned half way.
 func (s *Shard) expireIntents(ctx context.Context) (time.Duration, error) {
 	if view := s.Arbiter.Committed(); !names.HasIntents(view.View) {
 		return 10 * time.Second, view.Err()

@@ -24,7 +24,9 @@ const (
 
 // partShift checks a layer's size and the size of its parts.
 func (f *form) partShift(l *api.LayerSpec) uint8 {
-	switch size, part := l.GetSize(), l.GetPartSize(); {
+	size := l.GetSize()
+	part := l.GetPartSize()
+	switch {
 	case part == 0:
 		if size < 0 || size > maxLayerSize {
 			f.reject("layers.size", "use 0 to %d bytes, or upload in parts", int64(maxLayerSize))
@@ -41,8 +43,8 @@ func (f *form) partShift(l *api.LayerSpec) uint8 {
 	return 0
 }
 
-// checkParts makes sure that each layer's checksum is that of its parts. So
-// the fingerprint and the row, which have only the former, stand for them all.
+// checkParts makes sure that each layer's checksum is that of its parts. So the fingerprint and the
+// row need only the layer's checksum to cover those of all its parts.
 func (f *form) checkParts(layers []*api.LayerSpec, specs []schema.Spec) {
 	total := 0
 	for i, spec := range specs {
@@ -62,7 +64,7 @@ func (f *form) checkParts(layers []*api.LayerSpec, specs []schema.Spec) {
 	}
 }
 
-// partSums returns nil if any is malformed.
+// partSums decodes the checksums of a layer's parts. It returns nil if any is malformed.
 func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 	for _, text := range l.GetPartSha256() {
 		sum, err := hex.DecodeString(text)

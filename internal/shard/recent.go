@@ -29,8 +29,9 @@ func (c *signedChain) head() ids.Layer { return c.entries[len(c.entries)-1].ID }
 
 func (s *Shard) rememberChain(c *signedChain) { s.recent.slot(c.head()).Store(c) }
 
-// recentChain returns the chain that ends in a held layer, or nil. A signature
-// covers its time, so the URLs are fresh if signing one again gives the same.
+// recentChain returns the cached chain that ends in a held layer, or nil. To check that its URLs
+// are still fresh, it signs the first one again. A signature includes the time, so it matches only
+// within the same second.
 func (s *Shard) recentChain(head ids.Layer) *signedChain {
 	c := s.recent.slot(head).Load()
 	if c == nil || c.head() != head {

@@ -84,7 +84,7 @@ func presignGets(objects Store, replies []*api.Layer, layers []schema.Layer) err
 	return nil
 }
 
-// transferReply takes one request for each of a layer's objects.
+// transferReply builds a layer's Transfer from the presigned requests for its objects.
 func transferReply(objects []store.Transfer) *api.Transfer {
 	if len(objects) == 1 {
 		return &api.Transfer{Url: objects[0].URL, Headers: objects[0].Headers}

@@ -28,8 +28,9 @@ const (
 	defaultNamespace     = "default"
 )
 
-// A form checks the fields of a request, keeps the first mistake, and gathers
-// the fingerprint of the fields that it has seen.
+// A form validates the fields of a request, and keeps the first error. It also collects the fields
+// that it has seen, to compute the request's fingerprint, by which a retry is told from a different
+// request with the same token.
 type form struct {
 	err  error
 	seen []byte
@@ -65,7 +66,8 @@ func optional[T any](f *form, name, value string, parse func(string) (T, error))
 	return field(f, name, value, parse)
 }
 
-// text refuses a zero byte, because that ends a name in a key.
+// text validates a text field. It refuses a zero byte, because that terminates a name within a
+// catalog key.
 func (f *form) text(name, value string, least, most int) string {
 	f.see(value)
 	if len(value) < least || len(value) > most || strings.ContainsRune(value, 0) {
@@ -104,7 +106,7 @@ func (f *form) specs(layers []*api.LayerSpec) []schema.Spec {
 		specs[i] = schema.Spec{Kind: f.text("layers.kind", l.GetKind(), 1, maxKind), Size: l.GetSize()}
 		specs[i].PartShift = f.partShift(l)
 		if specs[i].PartShift != 0 {
-			f.seen = binary.AppendVarint(f.seen, -l.GetPartSize()) // negative, so that it cannot pass for a size
+			f.seen = binary.AppendVarint(f.seen, -l.GetPartSize()) // negative, so that it cannot be mistaken for a size
 		}
 		sum, err := hex.DecodeString(l.GetSha256())
 		if err != nil || len(sum) != sha256.Size {
@@ -133,7 +135,8 @@ func PageSize(asked int32) (int, error) {
 	return size, f.err
 }
 
-// request comes last, so that the fingerprint covers every other field.
+// request validates the token and the holder, and returns the catalog's request. Call it last, so
+// that the fingerprint covers every other field.
 func (f *form) request(token, holder string) catalog.Request {
 	id := field(f, "holder", holder, ids.ParseHolder)
 	req := f.fingerprint(token)

@@ -85,9 +85,9 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	return &api.SetExpiryResponse{Snapshot: snapshotReply(snapshot)}, nil
 }
 
-// sameExpiry returns a check, for the decision that deletes a snapshot in favour of a copy.
-// The copy took the snapshot's expiry when it was published. If the user has put that off
-// since, the copy would expire in its place, too soon.
+// sameExpiry returns a check, for the decision that deletes a snapshot in favour of a copy. The
+// copy took the snapshot's expiry when it was published. If the user has postponed that expiry
+// since, the copy would expire too soon, so the check fails.
 func (s *Shard) sameExpiry(ctx context.Context, id ids.Snapshot, replacement string) func(*catalog.Tx) error {
 	if replacement == "" {
 		return func(*catalog.Tx) error { return nil }
@@ -130,7 +130,8 @@ func whyNotRetaining(state *schema.State) string {
 	return ""
 }
 
-// ClearSnapshots is ClearSnapshot for many. It runs on shard 0. An intent of 0 only asks.
+// ClearSnapshots is ClearSnapshot for many. It runs on shard 0. With an intent of 0, it only
+// reports whether the snapshot has a name.
 func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {
 	f := newForm("tickets")
 	var snapshots []ids.Snapshot
@@ -158,7 +159,7 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 	}
 	var batch []expiry.Deleting
 	for _, id := range snapshots {
-		_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
+		_, _ = s.Arbiter.Committed().Snapshot(id) // prefetch the row, so that the arbiter does not wait for it
 		batch = append(batch, expiry.Deleting{ID: id})
 	}
 	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
@@ -208,7 +209,7 @@ func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared 
 	if err != nil {
 		return nil, fmt.Errorf("asking shard 0 for the snapshots' names: %v", err)
 	}
-	if reply.Paused != "" { // it may have forgotten names that an operator will set again
+	if reply.Paused != "" { // shard 0 may have lost names that an operator will set again
 		return nil, fmt.Errorf("on shard 0, %s", reply.Paused)
 	}
 	for i, named := range reply.Named {
@@ -219,8 +220,9 @@ func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared 
 	return cleared, nil
 }
 
-// CheckKept says which of some snapshots can be restored, and will stay. Retention deletes
-// older ones only on that word. It fails if any shard that has a part of their chains is in doubt.
+// CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
+// older snapshots only after this confirmation. It fails if any shard that has a part of their
+// chains cannot confirm that it is intact.
 func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	snapshots, err := s.ownSnapshots(req.Snapshots)
 	if err != nil {
@@ -248,7 +250,8 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	// The stored state lacks what only this epoch knows, so this is asked in the order.
+	// The committed state lacks some things that only this epoch knows, so this check runs as a
+	// decision.
 	_, err = decideInBackground(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, expiry.MayRetain(tx.State) })
 	if err != nil {
 		return nil, err

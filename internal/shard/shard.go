@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// Store is the part of store.Layers that answering calls takes. It cannot delete.
+// Store is the part of store.Layers that is needed to answer calls. It cannot delete.
 type Store interface {
 	Repository() ids.Repository
 	PresignPut(layer schema.Layer, sums [][32]byte) ([]store.Transfer, error)
@@ -28,9 +28,9 @@ type Store interface {
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
-// A Shard works for one epoch. Its methods have the names and meanings of the
-// API's calls, and expect to get only calls that were routed to this shard.
-// Their errors become the API's through Explain.
+// A Shard works for one epoch. Its methods have the names and meanings of the API's calls, and
+// expect to get only calls that were routed to this shard. Explain converts their errors to the
+// API's.
 type Shard struct {
 	ID      ids.Shard
 	Arbiter arbiter.Arbiter
@@ -41,15 +41,17 @@ type Shard struct {
 	// Grants is nil on a node with no credential, and then all is allowed.
 	Grants    *grants.Checker
 	Admission Admission
-	// These are the engine's count of the times that the shard has gone back, and
-	// its name for the last cold start.
+	// These come from the engine. Era counts the times that the shard has gone back in time, and
+	// ColdStart identifies its last cold start.
 	Era, ColdStart uint64
-	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may
-	// answer its joining and then lose that commit, and its recovery must still find it (I12).
+	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may accept this
+	// shard's request to join and then lose that commit, and its recovery must still find this
+	// shard (I12).
 	Announce func(context.Context) error
-	// Well reports whether other shards may forward to this one. Nil means that they may.
-	Well func() bool
-	// HostOf says whose a holder is, from the node's own copy. Nil means that no host is charged.
+	// Healthy reports whether other shards may forward to this one. Nil means that they may.
+	Healthy func() bool
+	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
+	// host is charged for uploads.
 	HostOf func(ctx context.Context, holder uint32) string
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
@@ -57,7 +59,8 @@ type Shard struct {
 	recent recentChains
 }
 
-// decide answers nothing, not even a read, unless this history may own the shard (I15).
+// decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this
+// history may own the shard (I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (none T, _ error) {
 		if err := tx.State.Serving(); err != nil {
@@ -75,8 +78,8 @@ func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
 	return err
 }
 
-// look reads outside the order, so that no grant waits for it. The empty
-// commit before it proves that it misses nothing from before the call (I2).
+// look runs a read outside the arbiter's order, so that no grant waits for it. An empty commit
+// comes first, which proves that the read sees everything from before the call (I2).
 func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
 	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
 		return nil, err
@@ -110,15 +113,15 @@ var reasons = map[schema.Refusal]api.Reason{
 	schema.QuotaExceeded:    api.QuotaExceeded,
 }
 
-// Passing reports whether a call failed only because its shard is changing its leader
-// or starting. That is usually over in a moment, so the call is worth repeating.
-func Passing(err error) bool {
+// Transient reports whether a call failed only because its shard is changing its leader or
+// starting. That is usually over in a moment, so the call is worth repeating.
+func Transient(err error) bool {
 	return errors.Is(err, arbiter.ErrEnded) || errors.Is(err, schema.ErrStopping) ||
 		errors.Is(err, schema.ErrColdStart) || errors.Is(err, schema.ErrNoBlock)
 }
 
-// Explain gives an error its reason. What is not known to be final is
-// unavailable, which leaves the outcome open.
+// Explain converts an error to an API error with a reason. Any error that is not known to be final
+// becomes Unavailable, which leaves the outcome open.
 func Explain(err error) error {
 	if _, stated := api.StatedReason(err); stated || err == nil {
 		return err

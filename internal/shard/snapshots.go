@@ -83,7 +83,7 @@ func publishReply(snapshot schema.Snapshot, err error) (*api.PublishResponse, er
 	return &api.PublishResponse{Snapshot: snapshotReply(snapshot)}, nil
 }
 
-// DeleteSnapshot drops a head. Only one that was ever named needs shard 0.
+// DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
 func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	f := newForm("delete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
@@ -94,7 +94,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	_, _ = s.Arbiter.Committed().Snapshot(id) // as in Pin
+	_, _ = s.Arbiter.Committed().Snapshot(id) // prefetch the row, so that the arbiter does not wait for it
 	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s}, req); denied != nil {
 		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
 	}
@@ -103,7 +103,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	for range raceAttempts {
 		cleared := last
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
-			if err := tx.State.Recovery.Err(); err != nil { // it may have lost the stamp of a name
+			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
 				return 0, err
 			}
 			if err := checkExpiry(tx); err != nil {

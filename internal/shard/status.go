@@ -14,7 +14,7 @@ import (
 const (
 	// maxReferences bounds the references of one kind that are read for a layer.
 	maxReferences = 100
-	// maxWeighed bounds the holds that one call weighs.
+	// maxWeighed limits the holds whose bytes one call adds up.
 	maxWeighed = 5000
 )
 
@@ -79,7 +79,7 @@ func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*
 	})
 }
 
-// WeighHolders says what some holders keep on this shard.
+// WeighHolders says how many bytes some holders keep on this shard.
 func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
 		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
@@ -94,7 +94,7 @@ func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) 
 	})
 }
 
-// ListDeletions reads a page of the shard's record.
+// ListDeletions reads a page of the shard's record of deletions.
 func (s *Shard) ListDeletions(ctx context.Context, req *api.ListDeletionsRequest) (*api.ListDeletionsResponse, error) {
 	const tokenForm = "%d.%d"
 	f := newForm("list")

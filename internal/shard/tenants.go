@@ -40,7 +40,8 @@ func decideWithinQuota[T any](ctx context.Context, s *Shard, f func(*catalog.Tx)
 			})
 		})
 		if failure != nil {
-			// Shard 0's own reason must not pass for the request's.
+			// Do not pass on the reason of shard 0's error, which could be mistaken for the
+			// request's final answer.
 			return result, api.Errorf(api.Unavailable, "%v: %v", need, failure)
 		}
 	}
@@ -57,7 +58,7 @@ func (s *Shard) setPayer(ctx context.Context, add *catalog.Add, permit grants.Pe
 
 // The rest of this file runs on shard 0.
 
-// ReportUsage takes a shard's report into the ledger.
+// ReportUsage records a shard's report in shard 0's totals.
 func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.UsageReply, error) {
 	if err := checkListable(report.Shard); err != nil {
 		return nil, err

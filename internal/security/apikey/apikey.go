@@ -40,7 +40,7 @@ var ErrForged = errors.New("its signature is wrong; it has been changed, or is f
 
 var errNotAKey = errors.New("this is not an API key; `tidemark api-key create` makes one")
 
-// A Scope lists namespaces. An entry that ends in "*" stands for all that begin with the rest.
+// A Scope lists namespaces. An entry that ends in "*" matches every namespace with that prefix.
 type Scope []string
 
 // Has reports whether the scope includes a namespace.
@@ -57,7 +57,7 @@ func (s Scope) Has(namespace string) bool {
 type Claims struct {
 	ID   string `json:"id"`
 	Name string `json:"name"`
-	// Version is that of the root key.
+	// Version is the version of the root key that signed the key.
 	Version     uint32 `json:"version"`
 	Read        Scope  `json:"read,omitempty"`
 	Write       Scope  `json:"write,omitempty"`
@@ -117,8 +117,8 @@ func NewID() string {
 	return "key-" + hex.EncodeToString(random[:])
 }
 
-// RootID returns the ID under which all keys of one version are revoked together. Whoever
-// has stolen that root key can make keys with IDs that nobody knows.
+// RootID returns the ID under which all keys of one version are revoked together. That is needed
+// because whoever has stolen the root key can make keys with IDs that nobody knows.
 func RootID(version uint32) string { return "root-" + strconv.FormatUint(uint64(version), 10) }
 
 // IsID reports whether id has the form of a key's ID, a grant's or a root key's.

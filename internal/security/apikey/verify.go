@@ -16,8 +16,8 @@ var ErrNoRoot = errors.New("this node does not have the root key that it names")
 type Verifier struct {
 	root func(version uint32) ([]byte, error)
 
-	// genuine has each key that has been seen with a right MAC, by its encoded claims.
-	// Only an admin can make one, so no caller can fill it.
+	// genuine has each key that has been seen with a right MAC, by its encoded claims. Only an
+	// admin can make such a key, so other callers cannot make this cache grow.
 	genuine sync.Map
 }
 
@@ -74,7 +74,8 @@ func (v *Verifier) check(encodedClaims, encodedMAC string, expected func(*Key) [
 	return key, nil
 }
 
-// derive returns the key that the cluster would issue for some claims, and whether it is known to have.
+// derive returns the key that the cluster would issue for some claims. known says that the key has
+// been verified before.
 func (v *Verifier) derive(encodedClaims string) (_ *Key, known bool, _ error) {
 	if key, found := v.genuine.Load(encodedClaims); found {
 		return key.(*Key), true, nil

@@ -129,8 +129,8 @@ func newTemplate(subject pkix.Name, valid time.Duration) *x509.Certificate {
 	}
 }
 
-// sign makes a key and its certificate, in PEM. With no signer, the new key signs.
-// The curve is P-256 because browsers know no other that is as fast.
+// sign makes a key and its certificate, in PEM. With no signer, the new key signs. The curve is
+// P-256 because it is the fastest that browsers support.
 func sign(template, parent *x509.Certificate, signer any) (certificate, key []byte, err error) {
 	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

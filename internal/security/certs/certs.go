@@ -37,14 +37,14 @@ type Identity struct {
 	// The rest is only for API keys.
 	IsKey       bool
 	Root        string   // the ID of the root key that signed it
-	ReadOnly    []string // more namespaces
+	ReadOnly    []string // namespaces that it may only read
 	SignsGrants bool
-	Metrics     bool // it may scrape those of every namespace
+	Metrics     bool // it may scrape the metrics of every namespace
 }
 
 const serialSize = 10
 
-// RenewWithin is how long before its end a credential is worth a warning.
+// RenewWithin is how long before a credential's expiry we start to warn about it.
 const RenewWithin = 30 * 24 * time.Hour
 
 var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
@@ -75,7 +75,7 @@ type Credential struct {
 	current   atomic.Pointer[version]
 
 	reloading sync.Mutex
-	read      os.FileInfo // of the file when Reload last took it up
+	read      os.FileInfo // the file as it was when Reload last accepted it
 }
 
 // Load reads a credential, and checks that it is in date.
@@ -113,8 +113,8 @@ func (c *Credential) Serves(host string) error {
 	return nil
 }
 
-// ClientTLS returns a new configuration for reaching nodes. That of a nil
-// Credential is nil, which is Go's default.
+// ClientTLS returns a new configuration for reaching nodes. For a nil Credential it returns nil,
+// which means Go's default.
 func (c *Credential) ClientTLS() *tls.Config {
 	if c == nil {
 		return nil
@@ -131,8 +131,8 @@ func (c *Credential) ClientTLS() *tls.Config {
 	}
 }
 
-// ServerTLS lets in a client with no certificate too, so that it can ask for
-// the node's health, and be told why all else is refused.
+// ServerTLS returns the configuration for serving. It also accepts a client with no certificate,
+// which can then ask for the node's health, or be told why its other requests are refused.
 func (c *Credential) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,

@@ -43,8 +43,8 @@ func (v *version) roots() *x509.CertPool {
 	return pool
 }
 
-// Reload takes up a renewed certificate from the credential's file. Every handshake
-// calls it, so nobody else has to. If the file is no renewal, as when it is half written, the
+// Reload loads a renewed certificate from the credential's file. Every handshake calls it, so
+// nobody else has to. If the file is not a valid renewal, as when it is half written, the
 // credential stays as it was and the error says why.
 func (c *Credential) Reload() error {
 	info, err := os.Stat(c.path)
@@ -79,8 +79,8 @@ func (c *Credential) Current() *Identity { return IdentityOf(c.current.Load().pa
 // Renewed returns when the certificate in use replaced an earlier one, or the zero time.
 func (c *Credential) Renewed() time.Time { return c.current.Load().renewed }
 
-// certificate returns the one to show in a handshake.
+// certificate returns the certificate to present in a handshake.
 func (c *Credential) certificate() *tls.Certificate {
-	_ = c.Reload() // the certificate in hand may still be good
+	_ = c.Reload() // on failure, the current certificate may still be good
 	return &c.current.Load().pair
 }

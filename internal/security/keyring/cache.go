@@ -37,14 +37,15 @@ type Bucket interface {
 // Options say where a node's keys are.
 type Options struct {
 	Bucket Bucket
-	// MasterFile is the file of master keys. If it is empty, the root keys are stored bare.
+	// MasterFile is the file of master keys. If it is empty, the root keys are stored without
+	// protection.
 	MasterFile string
 	// CacheFile is where the node keeps its copy of the keyring.
 	CacheFile string
 	Log       *slog.Logger
 }
 
-// A Cache keeps a node's Ring, its copy on disk and the bucket's copy in step.
+// A Cache keeps a node's Ring, its copy on disk and the bucket's copy in agreement.
 type Cache struct {
 	Options
 	ring Ring
@@ -68,7 +69,7 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 		return nil, fmt.Errorf("%w: %w", ErrMasterFile, err)
 	}
 	c := &Cache{Options: o}
-	text, _ := os.ReadFile(o.CacheFile) // the bucket stands in for a copy that is missing or damaged
+	text, _ := os.ReadFile(o.CacheFile) // if the copy is missing or damaged, the bucket's is used
 	cached, _ := decode(o.Bucket.Repository(), text)
 	var copyErr error
 	if len(cached.Roots) > 0 {
@@ -88,7 +89,8 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 	}
 	err = c.fetch(ctx, masters, cached.Roots)
 	if err != nil && copyErr != nil && !Fatal(err) {
-		// The first error is only quoted, because the bucket may yet have a copy that opens.
+		// The error from the node's own copy is quoted but not wrapped, so that it does not count
+		// as Fatal. The bucket may yet have a copy that opens.
 		return nil, fmt.Errorf("%w; nor does the node's own copy of the root keys open: %v", err, copyErr)
 	}
 	if err != nil {
@@ -110,7 +112,7 @@ func Fatal(err error) bool {
 func (c *Cache) fetch(ctx context.Context, masters []Key, cached []string) error {
 	stored, _, err := read(ctx, c.Bucket)
 	if errors.Is(err, store.ErrMissing) && len(cached) == 0 {
-		if err := c.found(ctx, masters[len(masters)-1]); err != nil {
+		if err := c.createFirst(ctx, masters[len(masters)-1]); err != nil {
 			return err
 		}
 		stored, _, err = read(ctx, c.Bucket)
@@ -130,9 +132,9 @@ func (c *Cache) fetch(ctx context.Context, masters []Key, cached []string) error
 	return nil
 }
 
-// found offers a first root key. The write is create-only and the caller reads the
-// object back, so founders that race, or that were told a false 404, end with one key.
-func (c *Cache) found(ctx context.Context, master Key) error {
+// createFirst tries to store a first root key. The write is create-only and the caller reads the
+// object back, so founders that race, or that got a false 404, all end up with the same key.
+func (c *Cache) createFirst(ctx context.Context, master Key) error {
 	if err := c.Bucket.CheckNew(ctx); err != nil {
 		return fmt.Errorf("the bucket has no keyring, and no new one may be made: %w", err)
 	}
@@ -158,8 +160,8 @@ func (c *Cache) Ring() *Ring { return &c.ring }
 // Behind reports whether other nodes may be using a root key that this one cannot get.
 func (c *Cache) Behind() bool { return c.behind.Load() }
 
-// Run reads the master keys and the bucket's keyring again and again until ctx ends,
-// and reports what is wrong with them. Nothing that it finds takes a key from the ring.
+// Run reads the master keys and the bucket's keyring again and again until ctx ends, and reports
+// what is wrong with them. It never removes a key from the ring.
 func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 	const kind = "keyring_mismatch"
 	for clock.Sleep(ctx, refreshEvery) {
@@ -180,7 +182,7 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 	}
 }
 
-// refresh learns new root keys from the bucket, and gives it back any that it has lost.
+// refresh learns new root keys from the bucket, and writes back any that the bucket has lost.
 func (c *Cache) refresh(ctx context.Context) error {
 	mine := c.ring.all()
 	stored, version, err := read(ctx, c.Bucket)
@@ -204,7 +206,8 @@ func (c *Cache) refresh(ctx context.Context) error {
 		return err
 	}
 	if len(roots) < len(mine) {
-		if !slices.Contains(masters, c.master) { // it may be lost, and then nobody could open what it wraps
+		// Our master key is no longer in the file. It may be lost, so do not encrypt with it.
+		if !slices.Contains(masters, c.master) {
 			c.master = master
 		}
 		return c.putBack(ctx, version)
@@ -223,8 +226,9 @@ func (c *Cache) putBack(ctx context.Context, version string) error {
 	return err
 }
 
-// save wraps the node's copy under every key in the file, so that the node can
-// restart without the bucket at any step of a rotation. The bucket's key comes first.
+// save writes the node's copy to its disk. It wraps the root keys under every master key in the
+// file, so that the node can restart without the bucket at any step of a rotation. The key that the
+// bucket's copy uses comes first.
 func (c *Cache) save(masters []Key) error {
 	others := slices.DeleteFunc(slices.Clone(masters), func(master Key) bool { return master == c.master })
 	text := encode(c.Bucket.Repository(), c.ring.all(), append([]Key{c.master}, others...)...)

@@ -15,7 +15,7 @@ const documentFormat = 1
 
 // What can be wrong with a stored keyring.
 var (
-	// ErrWrongMaster means that none of the master keys at hand opens it.
+	// ErrWrongMaster means that none of the available master keys opens it.
 	ErrWrongMaster = errors.New("wrong master key")
 	// ErrConflict means that two copies have different root keys under one version.
 	ErrConflict = errors.New("the bucket's root keys are not those on this node's disk")

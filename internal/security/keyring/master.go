@@ -11,15 +11,16 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
-// noMaster stands in for the master key of a cluster that has none. Everybody
-// knows it, so what it wraps is as good as bare.
+// noMaster stands in for the master key of a cluster that has none. Everybody knows it, so what it
+// wraps is not protected.
 var noMaster Key
 
 // masterPrefix begins each key's line in a file, so that secret scanners can find one.
 const masterPrefix = "tidemark-master-key"
 
-// masterLine has the key's fingerprint too. That tells an operator which key is
-// which, and tells a key that was copied wrongly from another cluster's.
+// masterLine returns a key's line in the file. It includes the key's fingerprint, which tells an
+// operator which key is which, and distinguishes a key that was copied wrongly from one that
+// belongs to another cluster.
 func masterLine(key Key) string {
 	return fmt.Sprintf("%s:%s:%x", masterPrefix, key.fingerprint(), key[:])
 }
@@ -45,7 +46,7 @@ func parseMasters(path, text string) ([]Key, error) {
 			continue
 		}
 		var key Key
-		secret, _ := hex.DecodeString(line[strings.LastIndexByte(line, ':')+1:]) // a bad one fails the comparison
+		secret, _ := hex.DecodeString(line[strings.LastIndexByte(line, ':')+1:]) // a bad key fails the comparison below
 		copy(key[:], secret)
 		if line != masterLine(key) || key == noMaster {
 			return nil, fmt.Errorf("master_key: line %d of %s is damaged, or is not from tidemark keys add", i+1, path)

@@ -35,7 +35,8 @@ type Signer struct {
 	now  func() time.Time
 }
 
-// NewSigner derives its key from a secret that every node has without asking a shard.
+// NewSigner returns a Signer. It derives its key from a secret that every node has without asking a
+// shard.
 func NewSigner(secret string, repository ids.Repository, now func() time.Time) *Signer {
 	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write([]byte("tidemark proof of a hold, version 1, in " + repository))
@@ -83,7 +84,8 @@ func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
 		numbers = append(numbers, number)
 		body = body[n:]
 	}
-	// A signer whose clock was far ahead must not have made a proof that lasts for ever.
+	// The absolute value is used so that a signer whose clock was far ahead cannot have made a
+	// proof that lasts for ever.
 	if s.now().Sub(time.Unix(numbers[0], 0)).Abs() > Life {
 		return nil, ErrExpired
 	}

@@ -12,18 +12,21 @@ import (
 	"github.com/tidemark/tidemark/internal/server/fair"
 )
 
-// Each host and each tenant's user has so many places on a node, and a call takes some
-// before its request is read. journal/fair-admission.md has the reasons for the numbers.
+// Each host and each user has a fixed number of places on a node (see package fair), and a call
+// must take some before its request is read. journal/fair-admission.md has the reasons for the
+// numbers.
 var (
 	hostLimits = fair.Limits{Places: 32, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
-	// One scheduler makes calls for many hosts.
+	// Users get more places, because one scheduler makes calls for many hosts.
 	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
-	// A listing can keep a core busy for longer than those turns. So it also needs one of these, until it is done.
+	// A listing can keep a core busy for longer than LongestTurn above. So it also needs a place in
+	// this queue, which it keeps until it is done.
 	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
-// penaltyTurn is how long a host's call keeps its places after it was told to back off. The calls of
-// many hosts whose tenant has too many waiting would otherwise fill a small node with their refusals.
+// penaltyTurn is how long a host's call keeps its places after it was told to back off. Without it,
+// when a tenant has too many calls waiting, its many hosts could keep a small node busy just
+// refusing them.
 const penaltyTurn = time.Second
 
 // The costs of a call, in places.
@@ -40,7 +43,7 @@ const (
 func shareOf(who *certs.Identity) string {
 	switch {
 	case who == nil:
-		return "" // a stranger is hung up on after one request
+		return "" // a caller with no credential is disconnected after one request
 	case who.Role == certs.Host:
 		return "the host " + who.Name
 	case who.Role != certs.User:
@@ -48,14 +51,15 @@ func shareOf(who *certs.Identity) string {
 	case len(who.Namespaces) == 0 || slices.ContainsFunc(who.Namespaces, isPattern):
 		return who.ID
 	}
-	// More keys give a tenant no more places.
+	// Users with the same namespaces share their places, so that a tenant cannot get more by making
+	// more keys.
 	return "the users of " + strings.Join(who.Namespaces, ",")
 }
 
 // ShareOf returns whose places the caller of a plain request uses, or "" if it needs none.
 func ShareOf(ctx context.Context) string { return shareOf(identity(ctx)) }
 
-// A visit is one call's way through the guard.
+// A visit is the guard's state for one call.
 type visit struct {
 	guard   *Guard
 	who     *certs.Identity
@@ -107,7 +111,8 @@ func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, l
 	return v, listing, err
 }
 
-// expectedSize assumes that a zipped request is large.
+// expectedSize estimates the size of a request before it is read. It assumes that a compressed
+// request is large.
 func expectedSize(req *http.Request) int {
 	const (
 		leastZipped = 16 << 10
@@ -120,8 +125,9 @@ func expectedSize(req *http.Request) int {
 	return size
 }
 
-// end takes the outcome of the call. A refused call keeps its places for the longest turn, because
-// nothing that it does is wanted. So does a visit that is never ended.
+// end finishes a visit, given the outcome of the call. A refused call keeps its places for the
+// longest turn, which slows down a caller who sends calls that achieve nothing. A visit that is
+// never ended keeps them for that long too.
 func (v visit) end(err error) {
 	switch api.ReasonOf(err) {
 	case api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed:

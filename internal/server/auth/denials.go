@@ -62,7 +62,7 @@ func (d *denials) add(v visit, why error) {
 		who.Credential = v.who.ID
 		who.Name = v.who.Name
 	} else {
-		who.Name, _, _ = net.SplitHostPort(v.address) // without it, all strangers count as one
+		who.Name, _, _ = net.SplitHostPort(v.address) // if this fails, all strangers count as one
 	}
 	call := excerpt(v.call, 64)
 	if isPublicCall(v.call) {
@@ -147,7 +147,8 @@ func (d *denials) flush(context.Context) (time.Duration, error) {
 	return flushDenialsEvery, errors.Join(err, file.Close())
 }
 
-// since returns the entries from a time on, oldest first. It stops soon after limit, between two milliseconds.
+// since returns the entries from a given time on, oldest first. After limit entries it stops at the
+// next change of millisecond, so that the caller can resume without a gap.
 func (d *denials) since(unixMs int64, limit int) ([]*api.Denial, error) {
 	d.files.Lock()
 	defer d.files.Unlock()
@@ -168,7 +169,8 @@ func (d *denials) since(unixMs int64, limit int) ([]*api.Denial, error) {
 	return found, nil
 }
 
-// readDenials skips a line that a crash or a full disk has cut short.
+// readDenials calls each for every entry in a file. It skips a line that a crash or a full disk has
+// cut short.
 func readDenials(name string, each func(*api.Denial)) error {
 	file, err := os.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,5 +1,5 @@
-// Package auth decides who may do what. The first node that a call reaches
-// decides, and nodes believe each other. docs/how-to/security.md has the rules in words.
+// Package auth decides who may do what. The first node that a call reaches decides, and nodes trust
+// each other. docs/how-to/security.md has the rules in words.
 package auth
 
 import (
@@ -37,11 +37,11 @@ type Catalog interface {
 	grants.Catalog
 }
 
-// A Guard stands before all that a node serves.
+// A Guard authenticates and authorises every request that a node serves.
 type Guard struct {
 	// Proofs checks the proofs of holds. Set it before the first call.
 	Proofs *proof.Signer
-	// Grants is for the node's shards too.
+	// Grants checks grants and cited holds. The node's shards use it too.
 	Grants *grants.Checker
 
 	catalog Catalog
@@ -82,8 +82,8 @@ func New(o Options) *Guard {
 	return g
 }
 
-// Start asks the bucket once, so that a node's first calls are not refused for
-// want of the list. Run reports a failure.
+// Start reads the list of revoked credentials once, so that the node's first calls are not refused
+// for lack of it. If that fails, Run tries again and reports the failure.
 func (g *Guard) Start(ctx context.Context) { _, _ = g.revoked.refresh(ctx) }
 
 // KnownHosts answers ListHosts from this node's copy.
@@ -91,7 +91,8 @@ func (g *Guard) KnownHosts(afterHolder uint32) *api.ListHostsResponse {
 	return g.hosts.page(afterHolder)
 }
 
-// Vet says why another node is not to be called.
+// Vet returns an error if another node should not be called, because its credential is revoked or
+// has expired.
 func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
 
 // Run keeps the guard's knowledge fresh until ctx ends.
@@ -116,7 +117,7 @@ func rolesFor(req *http.Request) []certs.Role {
 	get := req.Method == http.MethodGet
 	under := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
 	switch {
-	case req.URL.RawPath != "": // the mux may read an odd spelling in another way
+	case req.URL.RawPath != "": // the HTTP router may read an oddly escaped path differently
 		return nodes
 	case get && (path == "/healthz" || path == "/readyz"), isConsoleFile(req):
 		return nil
@@ -151,18 +152,23 @@ func ConnContext(ctx context.Context, c net.Conn) context.Context {
 
 // Protect wraps everything that the node serves.
 func (g *Guard) Protect(next http.Handler) http.Handler {
-	// A browser shows its certificate whichever page makes the request.
+	// A browser presents its client certificate whichever page makes the request, so refuse
+	// requests from other origins.
 	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		who, invalid := g.identify(req)
 		if who == nil || who.Role != certs.Node {
 			req.Header.Del(FromHeader)
-		} else if req.Header.Get("Upgrade") != "" { // Raft's messages are not checked one by one
+			// A node's upgraded connection carries Raft messages, which are not checked one by one. So
+			// close it if the credential is revoked.
+		} else if req.Header.Get("Upgrade") != "" {
 			defer g.revoked.closeWith(who.ID, req.Context().Value(connKey{}).(net.Conn))()
 		}
 		if g.authenticate(who) == nil {
 			limit.Identify(req.Context(), limit.Caller{Rank: ranks[who.Role], Name: who.ID}, func() error { return g.authenticate(who) })
-		} else if !isConsoleFile(req) { // a browser asks for many at once, and would lose the others
+			// Disconnect a caller with no valid credential, except when it asks for the console's
+			// files. A browser asks for many of those on one connection.
+		} else if !isConsoleFile(req) {
 			w.Header().Set("Connection", "close")
 		}
 		v, listing, err := g.admitRequest(req, who)
@@ -258,7 +264,8 @@ func (g *Guard) MuxConns(h *mux.Handler) http.Handler {
 			if err == nil && procedure != "" {
 				err = g.allow(who, procedure)
 			}
-			// A node only retries, and may have a newer certificate for its next connection.
+			// Close another node's connection instead of only refusing its call. It would just
+			// retry on this connection, and a new one may use a newer certificate.
 			if err != nil && who.Role == certs.Node {
 				req.Context().Value(connKey{}).(net.Conn).Close()
 			}
@@ -271,14 +278,17 @@ func (g *Guard) MuxConns(h *mux.Handler) http.Handler {
 	})
 }
 
-// authenticate runs for every call, because a connection can outlive its credential.
+// authenticate returns an error unless the caller has a valid credential. It runs for every call,
+// because a connection can outlive its credential.
 func (g *Guard) authenticate(who *certs.Identity) error {
 	if who == nil {
 		return api.Errorf(api.Unauthenticated, "this node wants a certificate or an API key; `tidemark certs issue` and `tidemark api-key create` make them")
 	}
 	refusal := api.Unauthenticated
 	if who.Role == certs.Node {
-		refusal = api.Unavailable // it would relay a final refusal to a client who has done nothing wrong
+		// A final refusal would be relayed to a client that has done nothing wrong, so make it
+		// retryable.
+		refusal = api.Unavailable
 	}
 	switch revoked, known := g.revoked.has(who.ID); {
 	case !known:

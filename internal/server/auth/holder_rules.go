@@ -18,7 +18,8 @@ func machineOf(who *certs.Identity) string {
 	return who.Name
 }
 
-// hostNameFor puts the name that a key's bearer gives for itself under the key's ID.
+// hostNameFor returns the host name under which a caller registers. For the bearer of an API key,
+// that is the given name prefixed with the key's ID.
 func hostNameFor(who *certs.Identity, given string) string {
 	if !who.IsKey || ownHost(who, given) == nil {
 		return given
@@ -36,7 +37,8 @@ func (*Guard) listsOwnHolders(_ context.Context, who *certs.Identity, req *api.L
 	return ownHost(who, req.Host)
 }
 
-// ownHost lets the host "a" be "a/cli" too, and so on.
+// ownHost returns an error unless a host name belongs to the caller. The host "a" owns "a" and
+// every name under it, such as "a/cli".
 func ownHost(who *certs.Identity, host string) error {
 	if machine, _, _ := strings.Cut(host, "/"); machine != machineOf(who) {
 		return denied(who, "may act only as %[1]s, or as %[1]s/SOMETHING", machineOf(who))
@@ -44,7 +46,8 @@ func ownHost(who *certs.Identity, host string) error {
 	return nil
 }
 
-// ownHolder leaves the holder's signature for the shard to check.
+// ownHolder returns an error unless a holder belongs to the caller. The shard checks the signature
+// in the holder's ID.
 func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint32) error {
 	host, err := g.hosts.of(ctx, number)
 	if err != nil {
@@ -53,7 +56,8 @@ func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint3
 	return ownHost(who, host)
 }
 
-// ownHolds relies on a hold's ID having its holder's number, which is part of the hold's key in the catalog.
+// ownHolds returns an error unless all the holds belong to the caller. It can trust the holder's
+// number in a hold's ID, because that number is part of the hold's key in the catalog.
 func (g *Guard) ownHolds(ctx context.Context, who *certs.Identity, field string, holds ...string) error {
 	for _, id := range holds {
 		hold, err := ids.ParseHold(id)
@@ -110,8 +114,8 @@ func (g *Guard) getsHeldSnapshot(ctx context.Context, who *certs.Identity, req *
 	return g.Grants.ReadSnapshot(ctx, g.catalog, callerOf(who), req.CitedHolds, req.Snapshot)
 }
 
-// getsHeldName lets a host see only the names of snapshots that it may see. A name can
-// move at any moment, so checkNameOfHost decides, on the answer itself.
+// getsHeldName lets a host see only the names of snapshots that it may see. A name can move at any
+// moment, so the real check is in checkNameOfHost, which looks at the answer.
 func (g *Guard) getsHeldName(ctx context.Context, who *certs.Identity, req *api.GetNameRequest) error {
 	if err := g.citesOwnHolds(ctx, who, req); err != nil {
 		return err
@@ -119,8 +123,9 @@ func (g *Guard) getsHeldName(ctx context.Context, who *certs.Identity, req *api.
 	return g.Grants.ReadLayer(ctx, g.catalog, callerOf(who), req.CitedHolds, "")
 }
 
-// checkNameOfHost is given the outcome of a host's GetName, and returns the error for it. That is the same
-// for another tenant's name as for one that does not exist, so that a host cannot find out which do.
+// checkNameOfHost is given the outcome of a host's GetName, and returns the error for it. It
+// returns the same error for another tenant's name as for a name that does not exist, so that a
+// host cannot find out which names exist.
 func (g *Guard) checkNameOfHost(ctx context.Context, who *certs.Identity, req *api.GetNameRequest, reply any, failure error) error {
 	if failure == nil {
 		failure = g.Grants.ReadSnapshot(ctx, g.catalog, callerOf(who), req.CitedHolds, reply.(*api.GetNameResponse).Snapshot)

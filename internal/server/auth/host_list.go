@@ -26,7 +26,7 @@ func (l HostList) Of(ctx context.Context, holder uint32) (string, error) {
 	return l.hosts.of(ctx, holder)
 }
 
-// Known is Of without asking.
+// Known is like Of, but never asks shard 0.
 func (l HostList) Known(holder uint32) (host string, known bool) {
 	if names := *l.hosts.names.Load(); int(holder) < len(names) {
 		return names[holder], true

@@ -29,7 +29,8 @@ func newHosts(catalog Catalog) *hosts {
 
 // of returns the host of a holder, or "" if there is no such holder.
 func (h *hosts) of(ctx context.Context, number uint32) (string, error) {
-	// The first answer may be to a question that is older than the holder.
+	// Ask up to twice, because the first answer may come from a shared request that was sent before
+	// the holder existed.
 	var err error
 	for asked := 0; ; asked++ {
 		if names := *h.names.Load(); int(number) < len(names) {
@@ -49,7 +50,7 @@ func (h *hosts) page(after uint32) *api.ListHostsResponse {
 	return &api.ListHostsResponse{Hosts: rest[:min(size, len(rest))], More: len(rest) > size}
 }
 
-// follow brings the copy up to date. Callers that come together share one question.
+// follow brings the copy up to date. Concurrent callers share one request.
 func (h *hosts) follow(ctx context.Context) (time.Duration, error) {
 	select {
 	case answer := <-h.asking.DoChan("", func() (any, error) { return nil, h.catchUp() }):
@@ -59,9 +60,9 @@ func (h *hosts) follow(ctx context.Context) (time.Duration, error) {
 	}
 }
 
-// catchUp borrows from the other nodes while shard 0 is down, so that a node which
-// has just started can serve the other shards. It still returns shard 0's error,
-// because only shard 0 can say that a holder does not exist.
+// catchUp extends the copy from shard 0. While shard 0 is down it copies from the other nodes
+// instead, so that a node which has just started can serve the other shards. It still returns shard
+// 0's error, because only shard 0 can say that a holder does not exist.
 func (h *hosts) catchUp() error {
 	err := h.extend(false)
 	if err != nil {

@@ -36,8 +36,8 @@ func (g *Guard) isFormerRoot(id string) bool {
 	return false
 }
 
-// identify returns who has sent a request, or nil if it has no credential. An API key
-// counts before a certificate, which a browser may show without being asked to.
+// identify returns who has sent a request, or nil if it has no credential. An API key takes
+// precedence over a certificate, which a browser may present without being asked to.
 func (g *Guard) identify(req *http.Request) (*certs.Identity, error) {
 	scheme, secret, _ := strings.Cut(req.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") {

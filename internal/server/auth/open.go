@@ -12,10 +12,10 @@ import (
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
-// ProtectOpen wraps everything that a node with no credential serves. Such a
-// node believes whoever can reach it, and a web page can reach it through its
-// visitor's browser: from another origin, or by pointing the page's own name at
-// the node's address. So the node answers only under the names that it is given.
+// ProtectOpen wraps everything that a node with no credential serves. Such a node trusts whoever
+// can reach it. A web page could reach it through its visitor's browser, either with a cross-origin
+// request or by DNS rebinding. So the node refuses cross-origin requests, and answers only under
+// the host names that it is given.
 func ProtectOpen(next http.Handler, names []string) http.Handler {
 	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -29,14 +29,14 @@ func ProtectOpen(next http.Handler, names []string) http.Handler {
 		if req.Header.Get(FromHeader) != "" || strings.HasPrefix(req.URL.Path, "/cluster/") {
 			who.Rank = limit.Peer
 		}
-		who.Name, _, _ = net.SplitHostPort(req.RemoteAddr) // without it, all callers count as one
+		who.Name, _, _ = net.SplitHostPort(req.RemoteAddr) // if this fails, all callers count as one
 		limit.Identify(req.Context(), who, nil)
 		next.ServeHTTP(w, req)
 	})
 }
 
-// isOwnName also accepts what nobody can register in the public DNS: an
-// address, and a name with no dot, such as localhost.
+// isOwnName reports whether a host name is one of names. It also accepts what nobody can register
+// in the public DNS: an IP address, and a name with no dot, such as localhost.
 func isOwnName(host string, names []string) bool {
 	if _, err := netip.ParseAddr(host); err == nil || !strings.Contains(host, ".") {
 		return true

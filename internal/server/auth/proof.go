@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
-// getsOwnHold lets a host renew the URLs of its own holds. A node that has started
-// while shard 0 is down may not know whose a hold is. It then takes the hold's
-// proof, which only its holder was given, as the evidence of that too.
+// getsOwnHold lets a host renew the URLs of its own holds. A node that has started while shard 0 is
+// down may not know which host a hold belongs to. It then accepts the hold's proof as evidence of
+// ownership, since only the holder was given it.
 func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.GetHoldRequest) error {
 	hold, err := ids.ParseHold(req.Hold)
 	if err != nil {

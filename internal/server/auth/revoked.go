@@ -43,7 +43,7 @@ type revocations struct {
 
 	mu     sync.Mutex
 	onDisk bool // the file has all of set
-	usable bool // set has all of some listing
+	usable bool // set includes a complete listing, from the bucket or the file
 
 	streams sync.Map // io.Closer → the ID of its credential
 }
@@ -51,7 +51,7 @@ type revocations struct {
 func openRevocations(bucket Bucket, dir string) *revocations {
 	r := &revocations{bucket: bucket, path: filepath.Join(dir, "revoked")}
 	set := map[string]bool{}
-	text, _ := os.ReadFile(r.path) // without it, clients wait for the bucket
+	text, _ := os.ReadFile(r.path) // without the file, clients wait until the bucket answers
 	if lines := strings.Fields(string(text)); len(lines) > 0 && string(text) == fileOf(lines[1:]) {
 		r.onDisk = true
 		r.usable = true
@@ -69,11 +69,12 @@ func fileOf(credentials []string) string {
 }
 
 func (r *revocations) has(id string) (revoked, known bool) {
-	known = r.known.Load() // first, because it is set last
+	known = r.known.Load() // read this first, because it is written last
 	return (*r.set.Load())[id], known
 }
 
-// contains is has for a call that is already past authenticate, which waits for the list.
+// contains reports whether a credential is revoked. Unlike has, it assumes that the list is known,
+// which is true for any call that has passed authenticate.
 func (r *revocations) contains(id string) bool { return (*r.set.Load())[id] }
 
 // closeWith closes a stream if its credential is revoked later.

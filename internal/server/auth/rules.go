@@ -39,9 +39,9 @@ func ruleFor[Request any](check func(*Guard, context.Context, *certs.Identity, R
 
 func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
 
-// holderRules are for hosts, and for users who have an API key. They let the caller act
-// as itself. What it may pin, add to and publish is for the shard to ask package grants,
-// because a retry must get its first answer whatever has happened to its grant since.
+// holderRules are for hosts, and for users who have an API key. They let the caller act as itself.
+// The shard, through package grants, decides what the caller may pin, add to and publish. That is
+// because a retry must get its first answer, whatever has happened to its grant since.
 var holderRules = map[string]rule{
 	api.RepositoryServicePinProcedure:          ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
@@ -57,7 +57,7 @@ var holderRules = map[string]rule{
 	api.RepositoryServiceGetLayerProcedure:     ruleFor((*Guard).getsHeldLayer),
 }
 
-// hostRules are the rest of a host's. It can neither list nor delete.
+// hostRules are the other calls that a host may make. It can neither list nor delete snapshots.
 var hostRules = map[string]rule{
 	api.RepositoryServiceGetSnapshotProcedure: ruleFor((*Guard).getsHeldSnapshot),
 	api.RepositoryServiceGetNameProcedure:     ruleFor((*Guard).getsHeldName),
@@ -82,7 +82,7 @@ var userRules = map[string]rule{
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).changesSnapshot),
 }
 
-// ruleOf returns nil if the caller may never make the call.
+// ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.
 func ruleOf(who *certs.Identity, procedure string) rule {
 	holds := who.Role == certs.Host || who.Role == certs.User && who.IsKey
 	if rule := holderRules[procedure]; rule != nil && holds {
@@ -121,7 +121,7 @@ func (g *Guard) check(ctx context.Context, who *certs.Identity, procedure string
 	if err := g.allow(who, procedure); err != nil {
 		return err
 	}
-	if who.Role != certs.Node { // a node relays the caller that it has found
+	if who.Role != certs.Node { // a relaying node has already filled in the original caller
 		setCaller(request, who)
 	}
 	return ruleOf(who, procedure)(g, ctx, who, request)

@@ -35,8 +35,9 @@ func nameInScope(who *certs.Identity, scope apikey.Scope, name string) error {
 	return denied(who, "may do that only with names that start with one of %q and a slash", scope)
 }
 
-// snapshotInScope can look before the call, because a namespace never changes. An unknown
-// ID is refused, because it could be given to somebody's snapshot between the look and the call.
+// snapshotInScope returns an error unless a snapshot's namespace is in a scope. It is safe to check
+// this before the call, because a namespace never changes. An unknown ID is refused, because it
+// could be given to somebody's snapshot between the check and the call.
 func (g *Guard) snapshotInScope(ctx context.Context, who *certs.Identity, scope apikey.Scope, id string) error {
 	if slices.Contains(scope, "*") {
 		return nil
@@ -81,9 +82,10 @@ func (g *Guard) listsNames(ctx context.Context, who *certs.Identity, req *api.Li
 	return nameInScope(who, readable(who), req.Prefix)
 }
 
-// keepToOwnNames is needed because an admin can give a shared snapshot a name in any
-// namespace, and because the prefix of a pattern also matches names with no slash.
-// A page token is a name too, so a page must end on one that the user may see.
+// keepToOwnNames removes from a listing the names that a user may not see. It is needed because an
+// admin can give a shared snapshot a name in any namespace, and because the prefix of a pattern
+// also matches names with no slash. A page token is a name too, so a page must end on one that the
+// user may see.
 func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest, listing *api.ListNamesResponse) error {
 	const largestPage = 1000
 	scope := readable(who)
@@ -98,7 +100,7 @@ func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *ap
 		}
 		listing.NextPageToken = next.NextPageToken
 		if i := slices.IndexFunc(next.Names, func(n *api.Name) bool { return !isOthers(n) }); i >= 0 {
-			listing.Names = next.Names[i : i+1] // one fits any page size
+			listing.Names = next.Names[i : i+1] // a single name fits any page size
 			listing.NextPageToken = next.Names[i].Name
 		}
 	}
@@ -108,7 +110,8 @@ func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *ap
 	return nil
 }
 
-// setsName needs the right to write to the snapshot too, because a name keeps its owner from deleting it.
+// setsName also requires the right to write to the snapshot's namespace, because a name prevents
+// the snapshot's owner from deleting it.
 func (g *Guard) setsName(ctx context.Context, who *certs.Identity, req *api.SetNameRequest) error {
 	if err := nameInScope(who, writable(who), req.Name); err != nil || req.Snapshot == "" {
 		return err

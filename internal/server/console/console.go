@@ -11,7 +11,8 @@ import (
 //go:embed page
 var files embed.FS
 
-// policy keeps the page to its own node, and a host's name from becoming a script.
+// policy is the Content-Security-Policy. It lets the page load only from its own node, and stops a
+// hostile host name from running as a script.
 const policy = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'"
 
 // Mount adds the page to mux.

@@ -1,7 +1,8 @@
-// Package fair keeps one busy caller from delaying the others. Each caller has a
-// fixed number of places, and a call that finds them all taken waits behind that
-// caller's own calls. So anybody else's call meets only a few of them in the
-// scheduler or in an arbiter's queue, however many were sent.
+// Package fair keeps one busy caller from delaying the others. Each caller has a fixed number of
+// places, which are the units of a semaphore. A call's turn is the time for which it has some of
+// them, and a call that finds them all taken waits behind that caller's own calls. So another
+// caller's call finds only a few of them ahead of it in the scheduler or in an arbiter's queue,
+// however many were sent.
 package fair
 
 import (
@@ -18,7 +19,7 @@ import (
 // Limits are those of each caller in a Queue.
 type Limits struct {
 	Places int
-	// MaxCalls counts the calls that wait too. Any more are refused.
+	// MaxCalls limits a caller's calls, including those that wait. Any more are refused.
 	MaxCalls int
 	// A call keeps its places for at least ShortestTurn, which limits the rate of quick calls.
 	// It loses them after LongestTurn even if it is not done, so that calls which wait for a
@@ -77,7 +78,7 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 	return turn, nil
 }
 
-// join returns nil if the caller has too many calls.
+// join counts a call in its caller's share. It returns nil if the caller has too many calls.
 func (q *Queue) join(caller string) *share {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -127,7 +128,7 @@ func (t *Turn) EndAfter(d time.Duration) {
 func (t *Turn) EndWithInterval() {
 	const (
 		pauseFactor     = 4
-		longestInterval = time.Second // a call that has waited for long has not used a core
+		longestInterval = time.Second // a call that took this long was waiting, not using a core
 	)
 	if t != nil {
 		t.EndAfter(min(pauseFactor*time.Since(t.began), longestInterval))

@@ -19,7 +19,8 @@ const (
 	// Recent use loses a quarter of its weight at each step, and is forgotten within about a second.
 	decay     = 0.75
 	forgotten = 0.01
-	// A caller whose recent use is below this, which is about 500 places a second, is never heavy.
+	// A caller whose recent use is below this never counts as heavy. It corresponds to about 500
+	// places a second.
 	leastHeavy = 100
 
 	maxFactor = 64
@@ -39,7 +40,7 @@ type Governor struct {
 // NewGovernor returns a Governor. It does nothing without Run.
 func NewGovernor() *Governor { return &Governor{use: map[string]float64{}, factor: 1} }
 
-// weigh notes a call, and returns what it costs now.
+// weigh records a call, and returns its cost, which is multiplied if the caller is heavy.
 func (g *Governor) weigh(caller string, cost int) int {
 	if g == nil {
 		return cost
@@ -62,7 +63,9 @@ func (g *Governor) Run(ctx context.Context) {
 			if !clock.Sleep(ctx, probeEvery) {
 				return
 			}
-			runtime.Gosched() // a goroutine that a timer wakes goes to the front, and this sends it to the back
+			// A goroutine that a timer wakes goes to the front of the run queue. Yield, to measure
+			// the wait from the back.
+			runtime.Gosched()
 			worst = max(worst, time.Since(due))
 		}
 		g.step(worst > congestedAbove)

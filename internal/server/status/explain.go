@@ -19,15 +19,16 @@ const (
 	holdersAtOnce          = 1000
 )
 
-// A step is a layer to read on a shard: on its own, or on one with a link to it.
+// A step is a layer to read on a shard. That is the layer's own shard, or one that has a link to
+// it.
 type step struct {
 	layer string
 	shard uint32
 	from  *api.Relative // what led to it
 }
 
-// A walk goes down a family. It goes depth first, because what keeps a layer
-// is at the leaves, and the first row below a template can be a million wide.
+// A walk visits a layer's descendants. It goes depth first, because the references that keep a
+// layer are at the leaves, and a template can have a million direct children.
 type walk struct {
 	cluster Cluster
 	budget  int
@@ -47,7 +48,7 @@ func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*
 		return nil, err
 	}
 	w := &walk{cluster: o.Cluster, budget: int(cmp.Or(req.Limit, defaultLimit)), seen: map[string]bool{}, holds: map[uint32][]uint64{}}
-	// So few at a time that the budget lasts to the end of the deepest chain.
+	// Read so few layers at a time that the budget lasts to the end of the deepest chain.
 	width := max(1, w.budget/(schema.MaxDepth+1))
 	for _, layer := range chain {
 		w.push(layer, nil)
@@ -148,7 +149,8 @@ func (w *walk) note(s step, k *api.References) {
 	}
 }
 
-// nameHolds gives the relatives their holds, and returns the holders.
+// nameHolds looks up the holds that were found, attaches them to their layers, and returns their
+// holders.
 func (w *walk) nameHolds(ctx context.Context) ([]*api.Holder, error) {
 	byHolder := map[uint32][]*api.Hold{}
 	for _, shard := range slices.Sorted(maps.Keys(w.holds)) {
@@ -160,7 +162,7 @@ func (w *walk) nameHolds(ctx context.Context) ([]*api.Holder, error) {
 			return nil, err
 		}
 		for _, h := range reply.Holds {
-			id, _ := ids.ParseHold(h.Id) // a shard made it
+			id, _ := ids.ParseHold(h.Id) // it came from a shard, so it is valid
 			byHolder[id.Holder] = append(byHolder[id.Holder], h)
 		}
 	}

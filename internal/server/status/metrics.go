@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Metrics returns the node's metrics. They are read when they are scraped, and
-// cost nothing in between. A shard's are on the node that leads it.
+// Metrics returns the node's metrics. They are read when they are scraped, and cost nothing in
+// between. A shard's metrics are on the node that leads it.
 func (o *Observer) Metrics(leads func(ids.Shard) bool) prometheus.Collector {
 	return metrics{o, leads}
 }

@@ -24,7 +24,8 @@ var usageMetrics = []struct {
 	{"namespace_open_uploads", "A namespace's layers that are not sealed, lately abandoned ones too.", (*api.Usage).GetOpenUploads},
 }
 
-// namespaces sends nothing unless it can list them all, because a part would look like a drop.
+// namespaces sends the metrics of namespaces. It sends nothing unless it can list them all, because
+// a partial sum would look like a drop in usage.
 func (m metrics) namespaces(ctx context.Context, to chan<- prometheus.Metric) {
 	var all []*api.Namespace
 	req := &api.ListNamespacesRequest{PageSize: 1000}

@@ -21,7 +21,8 @@ func (o *Observer) Describe() *api.NodeStatus {
 	return status
 }
 
-// view is empty with an engine that keeps no replicas on the nodes.
+// view returns the engine's view of the cluster. It is empty for an engine that keeps no replicas
+// on the nodes.
 func (o *Observer) view() cluster.View {
 	if replicated, ok := o.Engine.(interface{ View() cluster.View }); ok {
 		return replicated.View()
@@ -29,15 +30,16 @@ func (o *Observer) view() cluster.View {
 	return cluster.View{}
 }
 
-// replicas describes only the node's own. The others' reports are older than
-// its own, so their age can hide some lag, but never make any up.
+// replicas describes this node's own replicas. It measures their lag against the other nodes'
+// reports. Those are a little old, so the lag may be too low, but is never too high.
 func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
 	hosted := view.Nodes[self].Hosted
 	for _, shard := range slices.Sorted(maps.Keys(hosted)) {
 		r := hosted[shard]
 		if leader, _ := view.Leader(shard); leader == "" && r.State == cluster.Running && !r.Ready {
 			r.Why = "its shard has no leader; if that lasts, see `tidemark force-start --help`"
-		} else if r.Ready && r.Learner { // losing a voter now is as bad as if it were not there
+			// A replica that cannot vote yet does not help if a voter is lost.
+		} else if r.Ready && r.Learner {
 			r.Ready = false
 			r.Why = "it has caught up, and waits for its vote"
 		}

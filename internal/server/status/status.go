@@ -23,7 +23,7 @@ import (
 // timeout is how long one node or shard may keep the others from being shown.
 const timeout = 2 * time.Second
 
-// A Cluster takes each call to its shard.
+// A Cluster routes each call to its shard.
 type Cluster interface {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
@@ -36,7 +36,7 @@ type Observer struct {
 	Cluster Cluster
 	Engine  engine.Engine
 	URL     string
-	Copies  int // that each shard should have
+	Copies  int // how many replicas each shard should have
 	// Health has this node's problems.
 	Health *health.Registry
 	// Latency has this node's calls, by method.
@@ -90,7 +90,8 @@ func (o *Observer) node(ctx context.Context, url string) *api.NodeStatus {
 	return node
 }
 
-// inWords leaves out what is meant for a program: Connect's code, and the advice to retry.
+// inWords returns an error's text for a person. It leaves out what is meant for a program:
+// Connect's code, and the advice to retry.
 func inWords(err error) string {
 	if api.IsElsewhere(err) {
 		return "it has no leader in reach"
@@ -101,7 +102,7 @@ func inWords(err error) string {
 	return err.Error()
 }
 
-// Suspects weighs what the silent holders keep.
+// Suspects lists the silent holders, and how many bytes each keeps from being reclaimed.
 func (o *Observer) Suspects(ctx context.Context) (*api.ListSuspectsResponse, error) {
 	silent, err := o.Cluster.ReadHolders(ctx, &api.ReadHoldersRequest{Suspects: true})
 	if len(silent.GetHolders()) == 0 {

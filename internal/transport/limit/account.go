@@ -14,7 +14,7 @@ const (
 	allClientsBytes = 512 << 20
 	// A client that stays below modestBytes is served even when others have used up the rest.
 	modestBytes = 128 << 10
-	// trustedBytes is for each admin and each peer.
+	// trustedBytes is the limit for each admin and each peer.
 	trustedBytes = 1 << 30
 )
 
@@ -32,7 +32,8 @@ type accounts struct {
 	refused atomic.Pointer[Incident]
 }
 
-// open returns nil for a stranger, whose requests are never read.
+// open returns a new account for a caller. It returns nil for a stranger, whose requests are never
+// read.
 func (s *accounts) open(owner Caller) *Account {
 	if owner.Rank == stranger {
 		return nil
@@ -49,7 +50,8 @@ func AccountOf(ctx context.Context) *Account {
 	return c.account.Load()
 }
 
-// add returns the account's new balance, and that of all clients if it is one's.
+// add changes the account's balance, and returns the new one. For a client's account it also
+// returns the total of all clients.
 func (a *Account) add(bytes int) (own, all int64) {
 	if a.owner.Rank == Client {
 		all = a.shared.clients.Add(int64(bytes))
@@ -67,8 +69,8 @@ func (a *Account) allows(own, all int64) bool {
 // Reserve counts memory before it is allocated, or refuses the call that needs it.
 func (a *Account) Reserve(bytes int) error { return a.reserve(bytes, 1) }
 
-// ReserveFor is Reserve for a call of this procedure. One that may wait for the store
-// is refused at half of the limits, so that such calls leave room for pins and releases.
+// ReserveFor is Reserve for a call of this procedure. A call that may wait for the store is refused
+// at half of the limits, so that such calls leave room for pins and releases.
 func (a *Account) ReserveFor(procedure string, bytes int) error {
 	if NeedsStore(procedure) {
 		return a.reserve(bytes, 2)

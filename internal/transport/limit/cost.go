@@ -61,7 +61,7 @@ func ProtoValues(data []byte, message protoreflect.MessageDescriptor) int {
 }
 
 func protoValues(data []byte, message protoreflect.MessageDescriptor, depth int) (values int) {
-	const deepest = 16 // far deeper than any request, and a bound on the stack
+	const deepest = 16 // far deeper than any valid request; it bounds the recursion
 	for len(data) > 0 {
 		number, wireType, size := protowire.ConsumeField(data)
 		if size < 0 {
@@ -80,7 +80,7 @@ func protoValues(data []byte, message protoreflect.MessageDescriptor, depth int)
 			_, _, tagSize := protowire.ConsumeTag(encoded)
 			nested, _ := protowire.ConsumeBytes(encoded[tagSize:])
 			values += protoValues(nested, field.Message(), depth+1)
-		default: // such as packed numbers, which may be one to a byte
+		default: // such as packed numbers, which may take only one byte each
 			values += size
 		}
 	}

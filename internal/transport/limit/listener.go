@@ -1,6 +1,6 @@
-// Package limit bounds what callers can take from a node: its connections, and
-// the memory of their calls in progress. When there is too little of either,
-// the caller who has most goes without. docs/how-to/security.md lists the limits.
+// Package limit bounds what callers can take from a node: its connections, and the memory of their
+// calls in progress. When there is too little of either, the caller that uses the most is refused
+// or disconnected. docs/how-to/security.md lists the limits.
 package limit
 
 import (
@@ -52,7 +52,7 @@ type group struct {
 	Caller
 	conns   list.List // of *conn, oldest first
 	account *Account
-	check   func() error // nil, or what says that the credential is no longer valid
+	check   func() error // if not nil, it returns an error once the credential is no longer valid
 }
 
 // A pool is the groups of the strangers, or those of all other callers.
@@ -61,7 +61,7 @@ type pool struct {
 	conns  int
 }
 
-// largest returns the group with the most connections, or nil. It passes over peers.
+// largest returns the group with the most connections, or nil. It skips peers.
 func (p *pool) largest() *group {
 	var largest *group
 	for _, g := range p.groups {
@@ -72,9 +72,9 @@ func (p *pool) largest() *group {
 	return largest
 }
 
-// A Listener accepts every connection, and closes others to make room. If it
-// stopped accepting, a peer would wait behind the strangers. A connection is a
-// stranger's until Identify, and strangers only ever displace each other.
+// A Listener accepts every connection, and closes others to make room. If it stopped accepting, a
+// peer would wait behind the strangers. A connection counts as a stranger's until Identify is
+// called for it, and a new stranger can displace only other strangers.
 type Listener struct {
 	net.Listener
 	descriptors func() int
@@ -85,7 +85,7 @@ type Listener struct {
 	strangers, known pool
 }
 
-// An Incident is a time that a known caller ran into a limit.
+// An Incident records when a known caller ran into a limit.
 type Incident struct {
 	When   time.Time
 	Caller Caller
@@ -101,7 +101,8 @@ func NewListener(inner net.Listener) *Listener {
 	}
 }
 
-// descriptorLimit asks each time, because an operator can change the limit of a running process.
+// descriptorLimit returns the process's limit of open files. It asks the system each time, because
+// an operator can change the limit of a running process.
 func descriptorLimit() int {
 	const ample = maxConnections + maxReserved
 	var limit syscall.Rlimit
@@ -127,7 +128,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{TCPConn: accepted.(*net.TCPConn), listener: l}
-	c.address, _, _ = net.SplitHostPort(accepted.RemoteAddr().String()) // without it, the strangers are one group
+	c.address, _, _ = net.SplitHostPort(accepted.RemoteAddr().String()) // if this fails, all strangers are one group
 
 	l.mu.Lock()
 	room, _ := l.room()
@@ -142,8 +143,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-// Identify says who is calling on the connection of a request. Once check
-// returns an error, Sweep takes the caller for a stranger again. check may be nil.
+// Identify records who is calling on the connection of a request. Once check returns an error,
+// Sweep treats the caller as a stranger again. check may be nil.
 func Identify(ctx context.Context, who Caller, check func() error) {
 	c := connOf(ctx)
 	if c != nil && c.account.Load() == nil {
@@ -178,9 +179,9 @@ func (l *Listener) identify(c *conn, who Caller, check func() error) (victims []
 	return victims
 }
 
-// Sweep closes the connections that have been strangers' for too long. It must
-// be called every few seconds. The connections of a caller whose credential was
-// revoked become strangers' first, so that it has time to be told why.
+// Sweep closes the connections that have gone without a valid credential for too long. It must be
+// called every few seconds. If a caller's credential is revoked, its connections are first only
+// demoted to strangers, so that it has time to be told why.
 func (l *Listener) Sweep(now time.Time) {
 	l.mu.Lock()
 	for _, g := range l.known.groups {
@@ -205,7 +206,7 @@ func (l *Listener) Sweep(now time.Time) {
 // LastClosed says whose connection was last closed to make room, or returns nil.
 func (l *Listener) LastClosed() *Incident { return l.shed.Load() }
 
-// LastRefused says whose call was last refused for want of memory, or returns nil.
+// LastRefused says whose call was last refused for lack of memory, or returns nil.
 func (l *Listener) LastRefused() *Incident { return l.accounts.refused.Load() }
 
 func (l *Listener) poolOf(who Caller) *pool {
@@ -255,7 +256,8 @@ func hangUp(conns []*conn) {
 	}
 }
 
-// A conn leaves its group when it is closed, even if the HTTP server has handed it over.
+// A conn is a connection that leaves its group when it is closed, even if it has been hijacked from
+// the HTTP server.
 type conn struct {
 	*net.TCPConn
 	listener *Listener

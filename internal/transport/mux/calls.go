@@ -8,7 +8,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Pin has the chain sent packed, and unpacks it unless the caller asked for that.
+// Pin asks the node for the chain in its compact, packed form. It then unpacks the chain, unless
+// the caller itself asked for the packed form.
 func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	if req.GetPacked() || req.GetPresign() && !req.GetPackUrls() || req == nil {
 		return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)

@@ -11,7 +11,7 @@ import (
 
 var errBadChain = errors.New("the node sent a malformed chain")
 
-// unpack spells a chain out, with four allocations in place of eight a layer.
+// unpack expands a packed chain. It makes four allocations in all, instead of eight for each layer.
 func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 	n := len(p.Serials)
 	if len(p.Shards) != n || len(p.Kinds) != n || len(p.Sizes) != n || len(p.Sha256S) != n*sha256.Size {
@@ -21,9 +21,11 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 		return nil, errBadChain
 	}
 	type slot struct {
-		layer        api.Layer
-		spec         api.LayerSpec
-		id, sum, end int // in the text, where the key ends in the ID and the checksum follows
+		layer api.Layer
+		spec  api.LayerSpec
+		// These are offsets in one shared text. A layer's key ends with its ID, and its checksum
+		// follows that.
+		id, sum, end int
 	}
 	slots := make([]slot, n)
 	buffer := make([]byte, 0, n*128)
@@ -32,7 +34,8 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 		serial += uint64(p.Serials[i])
 		id := ids.Layer{Shard: ids.Shard(p.Shards[i]), Serial: serial}
 		buffer = ids.Repository(p.Repository).AppendPrefix(buffer, id.Shard, id.HashPrefix())
-		slots[i].id, buffer = len(buffer), id.Append(buffer)
+		slots[i].id = len(buffer)
+		buffer = id.Append(buffer)
 		slots[i].sum = len(buffer)
 		buffer = hex.AppendEncode(buffer, p.Sha256S[i*sha256.Size:][:sha256.Size])
 		slots[i].end = len(buffer)

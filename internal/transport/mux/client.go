@@ -18,16 +18,16 @@ import (
 )
 
 const (
-	// A mux connection on which calls wait is pinged after one quiet tick, and given up
-	// after maxQuiet. One on which none wait sends nothing.
+	// While calls wait on a mux connection, it is pinged after one tick with no reply, and closed
+	// after maxQuiet such ticks. An idle connection sends nothing.
 	tick     = 500 * time.Millisecond
 	maxQuiet = 5
 
 	dialTimeout = 3 * time.Second
 	// A proxy may swallow the upgrade, so calls wait no longer than this for the first dial.
 	firstDialWait = 250 * time.Millisecond
-	// After a dial fails, calls are made the plain way for a while. That is
-	// longer if something answered, such as a proxy that allows no upgrades.
+	// After a dial fails, calls use plain HTTP for a while. The pause is longer if something
+	// answered and refused, such as a proxy that allows no upgrades.
 	pauseAfterFailure, pauseAfterRefusal = 250 * time.Millisecond, 10 * time.Second
 )
 
@@ -38,9 +38,9 @@ var (
 	errClosed  = errors.New("the client is closed")
 )
 
-// A Client makes calls to one node: the busy ones on a mux connection whenever it has
-// one, and the rest the plain way. The busy ones wait for the outcome of the first dial, because
-// a plain call beside it would double the handshakes just when a whole fleet connects.
+// A Client makes calls to one node. It sends the frequent calls on a mux connection whenever it has
+// one, and all others over plain HTTP. The frequent calls wait for the outcome of the first dial,
+// because a plain call beside it would double the handshakes just when a whole fleet connects.
 type Client struct {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
@@ -51,13 +51,14 @@ type Client struct {
 
 	current atomic.Pointer[mux]
 	mu      sync.Mutex
-	dialing bool // or resting after it
+	dialing bool // also true during the pause after a failed dial
 	closed  bool
 	// tried is closed when the first dial has succeeded or failed, or has taken firstDialWait.
 	tried     chan struct{}
 	markTried func()
-	// replaced is closed when a mux connection that has ended has a successor, or is refused
-	// one. It is nil at other times. Meanwhile a plain call needs the one place in plainTurn.
+	// replaced is not nil from the end of one mux connection until the next is open or is refused,
+	// and is closed at that point. Meanwhile only one call at a time may use plain HTTP, which
+	// plainTurn enforces.
 	replaced  chan struct{}
 	plainTurn chan struct{}
 }
@@ -109,8 +110,8 @@ func (c *Client) Close() {
 	}
 }
 
-// A Listener is a call's context that wants to know of a relay, as
-// api.LeaderHeader would tell it.
+// A Listener is a call's context that wants to be told when the call was relayed. Over plain HTTP,
+// api.LeaderHeader gives the same information.
 type Listener interface {
 	RelayedTo(leader string)
 }
@@ -149,7 +150,7 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	number, answer := t.expect()
 	if t.send(number, method, nil, any(req).(proto.Message)) != nil {
 		t.forget(number)
-		return plain(ctx, req) // which will say what is wrong with the request
+		return plain(ctx, req) // the plain call will say what is wrong with the request
 	}
 	select {
 	case f := <-answer:
@@ -165,9 +166,9 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	case <-t.ended:
 		return nil, fmt.Errorf("the trunk to %s has ended: %w", c.url, t.err)
 	case <-ctx.Done():
-		// The call goes on waiting, so that watch finds a silence however
-		// soon its callers give up.
-		_ = t.send(number, abandon, nil, nil) // an empty frame can always be made
+		// The call stays in t.waiting, so that watch still detects a silent node even if callers
+		// give up quickly.
+		_ = t.send(number, abandon, nil, nil) // a frame with no payload cannot fail to encode
 		return nil, ctx.Err()
 	}
 }
@@ -192,7 +193,8 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	return api.Errorf(api.Reason(reason), "%s", message)
 }
 
-// startDial returns c.replaced.
+// startDial starts to dial in the background, unless that is already under way. It returns
+// c.replaced.
 func (c *Client) startDial() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -249,11 +251,11 @@ func (c *Client) connect() error {
 		}
 		return errRefused
 	}
-	return c.use(&mux{line: newLine(conn, conn), waiting: map[uint32]chan frame{}})
+	return c.use(&mux{framedConn: newFramedConn(conn, conn), waiting: map[uint32]chan frame{}})
 }
 
-// use sends calls on a mux connection from its first answer to its end. A proxy may
-// let the upgrade through, and nothing after it.
+// use waits for the answer to a first ping, and then sends calls on the mux connection until it
+// ends. The ping is needed because a proxy may allow the upgrade and then pass nothing on.
 func (c *Client) use(t *mux) error {
 	pong := t.ping()
 	go func() { t.end(t.deliver()) }()
@@ -280,9 +282,9 @@ func (c *Client) use(t *mux) error {
 	return nil
 }
 
-// A mux is the client's end of a line.
+// A mux is the client's end of a mux connection.
 type mux struct {
-	*line
+	*framedConn
 	quiet atomic.Int32 // ticks for which calls have waited and nothing has come
 
 	calls   sync.Mutex
@@ -304,7 +306,8 @@ func (t *mux) expect() (uint32, chan frame) {
 	return t.last, answer
 }
 
-// forget returns the channel of a call that still waited, or nil.
+// forget removes a call from t.waiting. It returns the call's channel, or nil if the call was not
+// waiting.
 func (t *mux) forget(number uint32) chan frame {
 	t.calls.Lock()
 	defer t.calls.Unlock()
@@ -326,8 +329,8 @@ func (t *mux) deliver() error {
 	}
 }
 
-// watch ends a mux connection that a partition has left dead. TCP would take minutes. It
-// runs once a tick for as long as calls wait.
+// watch ends a mux connection that a partition has left dead. TCP alone would take minutes to
+// notice. It runs once a tick for as long as calls wait.
 func (t *mux) watch() {
 	t.calls.Lock()
 	waiting := len(t.waiting) > 0
@@ -346,6 +349,6 @@ func (t *mux) watch() {
 
 func (t *mux) ping() <-chan frame {
 	number, pong := t.expect()
-	_ = t.send(number, ping, nil, nil) // an empty frame can always be made
+	_ = t.send(number, ping, nil, nil) // a frame with no payload cannot fail to encode
 	return pong
 }

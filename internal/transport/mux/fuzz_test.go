@@ -12,8 +12,8 @@ import (
 )
 
 // playback returns a line that reads the given bytes, and writes to nowhere.
-func playback(stream []byte) *line {
-	return newLine(struct {
+func playback(stream []byte) *framedConn {
+	return newFramedConn(struct {
 		io.ReadCloser
 		io.Writer
 	}{io.NopCloser(nil), io.Discard}, bytes.NewReader(stream))
@@ -44,7 +44,7 @@ func FuzzReplies(f *testing.F) {
 	f.Add(encode(1, 9, []byte("\x00\x00not_found: it is gone")))
 	f.Add(slices.Concat(encode(2, succeeded, nil), encode(1, failedElsewhere, []byte{255, 255}), encode(1, succeeded, nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		tr := &mux{line: playback(stream), waiting: map[uint32]chan frame{}}
+		tr := &mux{framedConn: playback(stream), waiting: map[uint32]chan frame{}}
 		number, answer := tr.expect()
 		tr.end(tr.deliver())
 		if len(answer) == 0 {

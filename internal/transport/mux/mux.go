@@ -22,14 +22,14 @@ import (
 // Path is where a node accepts mux connections.
 const Path = "/trunk"
 
-// protocol changes with the frames or the numbers of the methods. A client
-// that is refused uses plain calls.
+// protocol must change whenever the format of frames or the numbers of the methods change. A client
+// whose protocol is refused uses plain HTTP.
 const protocol = "tidemark-trunk/4"
 
 // A frame is the size of its payload, the number of its call, a kind, and the payload.
 const headerSize = 4 + 4 + 1
 
-// From the client, the kind is a method, and the payload its request.
+// In a frame from the client, the kind is one of these methods, and the payload is its request.
 const (
 	ping    byte = iota
 	abandon      // the caller of this number has given up; the call is still answered
@@ -50,8 +50,9 @@ const (
 	methods
 )
 
-// From the node, the payload is the size of the leader's URL in two bytes,
-// that URL if the call was relayed, and a reply or an error's message.
+// In a frame from the node, the kind is one of these outcomes. The payload has the length of the
+// leader's URL in two bytes, then that URL if the call was relayed, and then the reply or an
+// error's message.
 const (
 	succeeded byte = iota
 	failed
@@ -61,12 +62,12 @@ const (
 
 const (
 	maxPayload = 1 << 20
-	maxMessage = 4 << 10 // of an error, which may quote its request
+	maxMessage = 4 << 10 // the longest error message, which may quote its request
 	// maxUnsent ends a connection whose other end has stopped reading.
 	maxUnsent = 64 << 20
-	// smallBacklog is how much a line may have unsent, whatever its account says.
+	// smallBacklog is how much a connection may have unsent, even if its account is over its limit.
 	smallBacklog = 64 << 10
-	// bufferSize is small, because a node has thousands of lines.
+	// bufferSize is small, because a node has thousands of connections.
 	bufferSize = 16 << 10
 )
 
@@ -78,8 +79,9 @@ var (
 	errClogged  = errors.New("the other end of the trunk does not read")
 )
 
-// A line is a connection that many goroutines write frames to, and one reads.
-type line struct {
+// A framedConn is a connection that many goroutines write frames to, and one goroutine reads frames
+// from.
+type framedConn struct {
 	conn   io.ReadWriteCloser
 	reader *bufio.Reader
 	ended  chan struct{}
@@ -88,17 +90,17 @@ type line struct {
 	account *limit.Account
 
 	mu       sync.Mutex
-	unsent   *[]byte // from batches, or nil
+	unsent   *[]byte // a buffer from the pool batches, or nil
 	flushing bool    // some goroutine will write what is unsent
 	err      error   // why it ended
 }
 
-func newLine(conn io.ReadWriteCloser, reader io.Reader) *line {
-	return &line{conn: conn, reader: bufio.NewReaderSize(reader, bufferSize), ended: make(chan struct{})}
+func newFramedConn(conn io.ReadWriteCloser, reader io.Reader) *framedConn {
+	return &framedConn{conn: conn, reader: bufio.NewReaderSize(reader, bufferSize), ended: make(chan struct{})}
 }
 
-// Frames are made in buffers from batches, and read into buffers from payloads.
-// So an idle line has no buffer for writing, and no goroutine for it either.
+// Frames are made in buffers from batches, and read into buffers from payloads. So an idle
+// connection has no buffer for writing, and no goroutine for it either.
 var (
 	batches  = sync.Pool{New: func() any { return new([]byte) }}
 	payloads = sync.Pool{New: func() any { return new([]byte) }}
@@ -112,7 +114,7 @@ func recycle(batch *[]byte) {
 
 // send sends a frame whose payload is prefix and then m, which may be nil. It
 // never waits for the connection, and fails only if the frame cannot be made.
-func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) error {
+func (l *framedConn) send(call uint32, kind byte, prefix []byte, m proto.Message) error {
 	mustFlush, err := l.queue(call, kind, prefix, m)
 	if mustFlush {
 		go l.flush(true)
@@ -121,7 +123,7 @@ func (l *line) send(call uint32, kind byte, prefix []byte, m proto.Message) erro
 }
 
 // queue adds a frame to what is unsent. It reports whether the caller must call flush.
-func (l *line) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mustFlush bool, err error) {
+func (l *framedConn) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mustFlush bool, err error) {
 	buffer := batches.Get().(*[]byte)
 	frame := append((*buffer)[:0], make([]byte, headerSize)...)
 	frame, err = proto.MarshalOptions{}.MarshalAppend(append(frame, prefix...), m)
@@ -148,7 +150,7 @@ func (l *line) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mu
 		*l.unsent = append(*l.unsent, frame...)
 		recycle(buffer)
 	}
-	// Only a line that has a backlog of its own can be to blame.
+	// The account is shared, so close this connection only if it has a real backlog of its own.
 	clogged := len(*l.unsent) > maxUnsent || !affordable && len(*l.unsent) > smallBacklog
 	mustFlush = !l.flushing
 	l.flushing = true
@@ -159,9 +161,9 @@ func (l *line) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mu
 	return mustFlush, nil
 }
 
-// flush writes until nothing is unsent. If the line is busy, it first lets other
-// goroutines add their frames, since a commit wakes many callers at once.
-func (l *line) flush(busy bool) {
+// flush writes until nothing is unsent. If the connection is busy, it first lets other goroutines
+// add their frames, since a commit wakes many callers at once.
+func (l *framedConn) flush(busy bool) {
 	if busy {
 		runtime.Gosched()
 	}
@@ -183,15 +185,15 @@ func (l *line) flush(busy bool) {
 	}
 }
 
-// A frame's payload is borrowed from payloads, until done.
+// A frame is one message. Its payload is borrowed from the pool payloads until done is called.
 type frame struct {
 	call    uint32
 	kind    byte
 	payload *[]byte
 }
 
-// done leaves a large buffer to the garbage collector. In the pool it would be
-// lent to a small request, and take memory that no account knows of.
+// done returns the frame's buffer to the pool, unless it is large. A large buffer in the pool would
+// be lent to a small request, and use memory that no account has been charged for.
 func (f frame) done() {
 	const largest = 16 << 10
 	if cap(*f.payload) <= largest {
@@ -199,7 +201,7 @@ func (f frame) done() {
 	}
 }
 
-func (l *line) read() (frame, error) {
+func (l *framedConn) read() (frame, error) {
 	f, size, err := l.readHeader()
 	if err != nil {
 		return frame{}, err
@@ -208,8 +210,8 @@ func (l *line) read() (frame, error) {
 	return f, err
 }
 
-// readHeader returns a frame with no payload yet, and the size of that.
-func (l *line) readHeader() (frame, int, error) {
+// readHeader returns a frame without its payload, and the size of the payload.
+func (l *framedConn) readHeader() (frame, int, error) {
 	header, err := l.reader.Peek(headerSize)
 	if err != nil {
 		return frame{}, 0, err
@@ -223,14 +225,14 @@ func (l *line) readHeader() (frame, int, error) {
 	return f, size, nil
 }
 
-func (l *line) readPayload(size int) (*[]byte, error) {
+func (l *framedConn) readPayload(size int) (*[]byte, error) {
 	payload := payloads.Get().(*[]byte)
 	*payload = slices.Grow((*payload)[:0], size)[:size]
 	_, err := io.ReadFull(l.reader, *payload)
 	return payload, err
 }
 
-func (l *line) end(err error) {
+func (l *framedConn) end(err error) {
 	l.mu.Lock()
 	first := l.err == nil
 	if first {

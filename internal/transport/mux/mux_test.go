@@ -84,18 +84,18 @@ func newNode(t *testing.T, accept http.HandlerFunc) *node {
 }
 
 // impostor accepts the upgrade, and leaves the rest to talk.
-func impostor(talk func(*line)) http.HandlerFunc {
+func impostor(talk func(*framedConn)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		conn, buffered, _ := http.NewResponseController(w).Hijack()
 		fmt.Fprint(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
-		l := newLine(conn, buffered)
+		l := newFramedConn(conn, buffered)
 		defer l.end(io.EOF)
 		talk(l)
 	}
 }
 
 // untilACall answers pings, and returns the first other frame.
-func untilACall(l *line) frame {
+func untilACall(l *framedConn) frame {
 	for {
 		f, err := l.read()
 		if err != nil || f.kind != ping {
@@ -280,16 +280,16 @@ func TestASlowCallOutlastsThePings(t *testing.T) {
 
 func TestABrokenTrunkFailsItsCallsAndIsReplaced(t *testing.T) {
 	t.Parallel()
-	for name, answer := range map[string]func(*line, frame){
-		"hung up":          func(l *line, _ frame) { l.end(io.EOF) },
-		"silent":           func(*line, frame) {},
-		"half a frame":     func(l *line, f frame) { l.conn.Write(encode(f.call, succeeded, make([]byte, 9999))[:20]) },
-		"a huge frame":     func(l *line, _ frame) { l.conn.Write([]byte("HTTP/1.1 502 Bad Gateway\r\n")) },
-		"another's answer": func(l *line, f frame) { l.send(f.call+1000, succeeded, []byte{0, 0}, nil) },
+	for name, answer := range map[string]func(*framedConn, frame){
+		"hung up":          func(l *framedConn, _ frame) { l.end(io.EOF) },
+		"silent":           func(*framedConn, frame) {},
+		"half a frame":     func(l *framedConn, f frame) { l.conn.Write(encode(f.call, succeeded, make([]byte, 9999))[:20]) },
+		"a huge frame":     func(l *framedConn, _ frame) { l.conn.Write([]byte("HTTP/1.1 502 Bad Gateway\r\n")) },
+		"another's answer": func(l *framedConn, f frame) { l.send(f.call+1000, succeeded, []byte{0, 0}, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newNode(t, impostor(func(l *line) {
+			n := newNode(t, impostor(func(l *framedConn) {
 				answer(l, untilACall(l))
 				io.Copy(io.Discard, l.reader)
 			}))
@@ -310,7 +310,7 @@ func TestTheCallsOfABrokenTrunkDoNotEachOpenAConnection(t *testing.T) {
 			http.Error(w, "overloaded", http.StatusServiceUnavailable)
 			return
 		}
-		impostor(func(l *line) { untilACall(l) })(w, req)
+		impostor(func(l *framedConn) { untilACall(l) })(w, req)
 	})
 	c := n.connected(t)
 	broken.Store(true)
@@ -348,7 +348,7 @@ func TestTheFirstCallsOpenOnlyOneConnection(t *testing.T) {
 func TestImpatientCallersFindASilentTrunk(t *testing.T) {
 	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())
-	c := newNode(t, impostor(func(l *line) {
+	c := newNode(t, impostor(func(l *framedConn) {
 		untilACall(l)
 		giveUp()
 		io.Copy(io.Discard, l.reader)
@@ -362,8 +362,8 @@ func TestCallsGoThePlainWayWithoutATrunk(t *testing.T) {
 	for name, accept := range map[string]http.HandlerFunc{
 		"refused":              http.NotFound,
 		"never answered":       func(_ http.ResponseWriter, req *http.Request) { <-req.Context().Done() },
-		"accepted and dropped": impostor(func(*line) {}),
-		"accepted and ignored": impostor(func(l *line) { io.Copy(io.Discard, l.reader) }),
+		"accepted and dropped": impostor(func(*framedConn) {}),
+		"accepted and ignored": impostor(func(l *framedConn) { io.Copy(io.Discard, l.reader) }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

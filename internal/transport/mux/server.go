@@ -35,16 +35,18 @@ type Handler struct {
 	allow   Allow
 	check   Check
 	methods [methods]method
-	// idle reaches the goroutines that wait for a call. All sessions share them.
+	// idle sends a job to a worker goroutine that is waiting for one. All sessions share the
+	// workers.
 	idle chan job
 }
 
-// An Allow may delay or refuse a call before its request, which has so many bytes, is
-// read. Either way, done is given the call's outcome. For a frame that is no
-// call the procedure is empty, and done is not called.
+// An Allow may delay or refuse a call before its request, of size bytes, is read. Either way, done
+// is called with the call's outcome. For a ping or an abandon, the procedure is empty and done is
+// not called.
 type Allow func(procedure string, size int) (done func(error), err error)
 
-// A Check makes a call, once its request is decoded, unless it refuses the request or the reply.
+// A Check runs once a call's request is decoded. It makes the call, and may refuse either the
+// request or the reply.
 type Check func(ctx context.Context, procedure string, request any, call func() (reply any, err error)) error
 
 func allowAll(string, int) (done func(error), err error) { return func(error) {}, nil }
@@ -102,15 +104,16 @@ func serve[Req any, Reply proto.Message](procedure string, call func(context.Con
 // CallTimeout ends a call whose client would wait for ever.
 const CallTimeout = 20 * time.Second
 
-// workerLife is how long a goroutine waits for another call. Using it again
-// saves growing a new stack, and ending it frees what a burst has left behind.
+// workerLife is how long a worker goroutine is reused for. Reuse saves growing a new stack, and
+// ending it frees the memory that a burst of calls has left behind.
 const workerLife = 5 * time.Second
 
 // stallTimeout is how long a client may take to send the rest of a frame, or to
 // read one write's worth of replies. A mux connection that is merely idle stays open.
 const stallTimeout = 20 * time.Second
 
-// maxPaidFrames is more than a client abandons at once when a shard fails over.
+// maxPaidFrames caps a session's credit of free control frames (see paceControlFrame). It is more
+// than a client abandons at once when a shard fails over.
 const maxPaidFrames = 4096
 
 // A timedConn fails a write that stalls.
@@ -133,7 +136,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "a trunk needs HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	s := h.newSession(newLine(timedConn{conn}, buffered), req.Header)
+	s := h.newSession(newFramedConn(timedConn{conn}, buffered), req.Header)
 	s.account = limit.AccountOf(req.Context())
 	if _, err := s.conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
 		s.end(err)
@@ -141,12 +144,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	s.serve(req.Context())
 }
 
-// A session is the node's end of a line.
+// A session is the node's end of a mux connection.
 type session struct {
 	*Handler
-	*line
+	*framedConn
 	header http.Header
-	// paidFrames belongs to the goroutine that reads.
+	// paidFrames is how many more pings or abandons are free. Only the goroutine that reads uses
+	// it.
 	paidFrames int
 
 	calls   sync.Mutex
@@ -161,11 +165,11 @@ type job struct {
 	ended    func(error) // from Allow
 }
 
-func (h *Handler) newSession(l *line, header http.Header) *session {
-	return &session{Handler: h, line: l, header: header, running: map[uint32]context.CancelFunc{}}
+func (h *Handler) newSession(l *framedConn, header http.Header) *session {
+	return &session{Handler: h, framedConn: l, header: header, running: map[uint32]context.CancelFunc{}}
 }
 
-// serve answers calls until the line or ctx ends, and then cancels the rest.
+// serve answers calls until the connection or ctx ends, and then cancels the rest.
 func (s *session) serve(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
 	for {
@@ -181,7 +185,7 @@ func (s *session) serve(ctx context.Context) {
 	}
 }
 
-// receive deals with one frame. It returns an error only if the line must end.
+// receive deals with one frame. It returns an error only if the connection must end.
 func (s *session) receive() error {
 	f, size, err := s.readHeader()
 	if err != nil {
@@ -209,7 +213,8 @@ func (s *session) receive() error {
 	return err
 }
 
-// paceControlFrame slows a flood of pings or abandons. Each call pays for one such frame.
+// paceControlFrame slows down a flood of pings or abandons. Each call earns one free control frame,
+// and any others wait for their turn as calls do.
 func (s *session) paceControlFrame(size int) {
 	if s.paidFrames > 0 && size == 0 {
 		s.paidFrames--
@@ -226,7 +231,8 @@ func (s *session) abandon(call uint32) {
 	}
 }
 
-// receiveCall skips the request of a call that is refused, so that it costs no memory.
+// receiveCall reads a call's request and starts the call. If the call is refused, it skips the
+// request, so that it costs no memory.
 func (s *session) receiveCall(f frame, size int) error {
 	procedure := s.methods[f.kind].procedure
 	reserved := limit.CallCost(procedure) + size
@@ -310,7 +316,8 @@ func (s *session) finish(j job) {
 	delete(s.running, j.call)
 }
 
-// answer writes the reply itself, unless another goroutine is already writing.
+// answer runs a call and sends its reply. It writes to the connection itself, unless another
+// goroutine is already writing.
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
 	j.ended(err)

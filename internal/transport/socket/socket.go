@@ -1,4 +1,5 @@
-// Package socket tunes the connections that grants wait on.
+// Package socket tunes TCP connections for low latency. It is used for the connections that grants
+// wait on.
 package socket
 
 import (

@@ -2,8 +2,8 @@ package socket
 
 import "net/http"
 
-// Verifying repeats a transport's VerifyConnection for each reply, because a
-// connection can outlive the trust in its other end.
+// Verifying wraps a transport so that it repeats VerifyConnection for each reply, because the other
+// end's credential can be revoked while a connection stays open.
 func Verifying(t *http.Transport) http.RoundTripper {
 	if t.TLSClientConfig == nil || t.TLSClientConfig.VerifyConnection == nil {
 		return t

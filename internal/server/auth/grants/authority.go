@@ -25,7 +25,7 @@ const (
 	byScope               // a user
 )
 
-// An authority is what one request may rely on.
+// An authority is the rights that one request has.
 type authority struct {
 	checker *Checker
 	catalog Catalog
@@ -37,7 +37,8 @@ type authority struct {
 	terms *api.Terms
 }
 
-// authority finds out what limits a caller. If layer is not empty, the caller must also be able to reach it.
+// authority works out the rights of a caller. If layer is not empty, it also checks that the caller
+// may reach that layer.
 func (c *Checker) authority(ctx context.Context, catalog Catalog, caller *api.Caller, cited []string, layer string) (authority, error) {
 	a := authority{checker: c, catalog: catalog, caller: caller, cited: cited}
 	role := certs.Role(caller.GetRole())
@@ -97,7 +98,8 @@ func (a authority) reachesLayer(ctx context.Context, holds []string, layer strin
 	return notGranted("the request cites no live hold that has layer %.64s in its chain, and is for the same namespace", layer)
 }
 
-// reachesSnapshot can look before the call, because a snapshot's head and namespace never change.
+// reachesSnapshot returns nil if the caller may reach a snapshot. It is safe to check this before
+// the call, because a snapshot's head and namespace never change.
 func (a authority) reachesSnapshot(ctx context.Context, id string) error {
 	if a.kind == unlimited {
 		return nil
@@ -115,19 +117,21 @@ func (a authority) reachesSnapshot(ctx context.Context, id string) error {
 		}
 		return nil
 	}
-	// Anybody who may read a template can publish its head again, with labels that are not this host's to see.
+	// Holding the head is not enough. Anybody who may read a template can publish its head again,
+	// with labels that this host must not see.
 	if id != a.terms.GetSnapshot() && snapshot.Namespace != a.terms.GetNamespace() {
 		return notGranted("the snapshot is neither the one that the grant named, nor in its namespace")
 	}
 	err = a.reachesLayer(ctx, a.cited, snapshot.Head)
-	if api.ReasonOf(err) == api.NotGranted { // its message would name the head
+	if api.ReasonOf(err) == api.NotGranted { // replace the error, whose message would reveal the head
 		return notGranted("the request cites no live hold that has the snapshot in its chain")
 	}
 	return err
 }
 
-// follows returns the snapshot or layer that a publish may follow. As elsewhere, a
-// checkpoint does not fail because that has been forgotten, or its shard is down.
+// follows checks the snapshot or layer that a publish asks to follow, and returns it. It returns ""
+// if that has been forgotten or its shard is down, because a checkpoint must not fail for those
+// reasons.
 func (a authority) follows(ctx context.Context, id string) (string, error) {
 	var err error
 	if _, notSnapshot := ids.ParseSnapshot(id); notSnapshot == nil {
@@ -141,7 +145,8 @@ func (a authority) follows(ctx context.Context, id string) (string, error) {
 	return id, err
 }
 
-// writesTo returns the namespace that a request writes to. The request may leave that open.
+// writesTo returns the namespace that a request writes to, or an error if the caller may not write
+// there. The request need not name a namespace.
 func (a authority) writesTo(asked string) (string, error) {
 	switch {
 	case a.kind == unlimited:
@@ -164,7 +169,7 @@ func (a authority) writesTo(asked string) (string, error) {
 	return a.terms.Namespace, nil
 }
 
-// usualNamespace is where a user writes who names no namespace.
+// usualNamespace returns the namespace that a user writes to if the request names none.
 func usualNamespace(scope apikey.Scope) string {
 	const fallback = "default"
 	if scope.Has(fallback) || len(scope) == 0 || strings.HasSuffix(scope[0], "*") {
@@ -173,7 +178,7 @@ func usualNamespace(scope apikey.Scope) string {
 	return scope[0]
 }
 
-// labels returns those that a snapshot gets, given those that its request asks for.
+// labels returns the labels that a snapshot gets, given those that its request asks for.
 func (a authority) labels(asked map[string]string) (map[string]string, error) {
 	if a.kind != byTerms {
 		return asked, nil

@@ -25,10 +25,11 @@ type Catalog interface {
 	LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error)
 }
 
-// A Checker is safe for concurrent use. A nil Checker is that of a node with no
-// credential, and allows everything.
+// A Checker applies the rules. It is safe for concurrent use. A node with no credential has a nil
+// Checker, which allows everything.
 type Checker struct {
-	// Required says that hosts need grants. Without it, a grant still binds the hold that it makes.
+	// Required says that hosts need grants. Even if it is false, a hold that was made with a grant
+	// is bound by that grant's terms.
 	Required bool
 	Keys     *apikey.Verifier
 	Revoked  func(id string) bool
@@ -42,7 +43,8 @@ type Permit struct {
 	// Namespace and Labels take the place of the request's own.
 	Namespace string
 	Labels    map[string]string
-	// Follows does too. It is empty if a shard that was needed to check it is down.
+	// Follows replaces the request's own too. It is empty if a shard that was needed to check it is
+	// down.
 	Follows string
 	// Confined says that the caller may write only to some namespaces.
 	Confined bool
@@ -65,7 +67,7 @@ func (c *Checker) Pin(ctx context.Context, catalog Catalog, req *api.PinRequest)
 }
 
 func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinRequest) (Permit, error) {
-	terms, key, err := c.redeem(req.Caller, req.Grant, req.Token)
+	terms, key, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
 	if err != nil {
 		return Permit{}, err
 	}
@@ -97,11 +99,12 @@ func (c *Checker) authorityToAdd(ctx context.Context, catalog Catalog, req *api.
 	if req.Grant == "" {
 		return c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Parent)
 	}
-	terms, _, err := c.redeem(req.Caller, req.Grant, req.Token)
+	terms, _, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
 	if err != nil {
 		return authority{}, err
 	}
-	// A token is decided once on each shard. These two conditions send every use of a grant to the same one.
+	// Each shard decides a token only once, but two shards could each decide it. These two
+	// conditions ensure that every use of a grant goes to the same shard.
 	if terms.Snapshot != "" || req.Parent != "" {
 		return authority{}, notGranted("a grant adds layers only if it names no snapshot, and they have no parent; otherwise cite a hold")
 	}
@@ -146,7 +149,9 @@ func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.
 	if req.ReplacedBy == "" {
 		return nil
 	}
-	// The shard compares the two, which would tell of another tenant's snapshot. A forgotten one tells nothing.
+	// The user must be able to read the replacement too. The shard compares the two snapshots, so
+	// its answer could reveal something about another tenant's. A forgotten snapshot reveals
+	// nothing.
 	err = c.ReadSnapshot(ctx, catalog, req.Caller, nil, req.ReplacedBy)
 	switch api.ReasonOf(err) {
 	case api.NotFound:
@@ -182,8 +187,9 @@ func (c *Checker) ReadSnapshot(ctx context.Context, catalog Catalog, caller *api
 	return a.reachesSnapshot(ctx, snapshot)
 }
 
-// redeem returns the terms of a grant that is for this caller and this token, and the key that signed it.
-func (c *Checker) redeem(caller *api.Caller, text, token string) (*api.Terms, *apikey.Claims, error) {
+// verifyGrant checks that a grant is genuine, and is for this caller and this token. It returns the
+// grant's terms, and the key that signed it.
+func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Terms, *apikey.Claims, error) {
 	if c == nil {
 		return nil, nil, errNoKeys
 	}
