@@ -1,6 +1,6 @@
-// Package engine is the seam between the catalog and whatever stores and
-// replicates it. An engine knows keys, values and guards, and no catalog rule.
-// Package enginetest has the suite that every engine must pass.
+// Package engine is the interface between the catalog and whatever stores and replicates it. An
+// engine knows about keys, values and guards, but none of the catalog's rules. Package enginetest
+// has the suite that every engine must pass.
 package engine
 
 import (
@@ -59,14 +59,14 @@ type Shard interface {
 	// numbers, and is durable before any Begin that follows.
 	Era() uint64
 
-	// ColdStart identifies the latest cold start before the last successful Begin
-	// on this Shard. Call it after that Begin; it is then never 0.
+	// ColdStart identifies the latest cold start before the last successful Begin on this Shard.
+	// Call it after that Begin; it is then never 0.
 	//
-	// A cold start is one with no majority of the replicas running, and every way
-	// to a second history needs one: a copy of the disks, old disks, a restore, a
-	// founding or a forced start. Each gets a random value, so it differs from any
-	// that the rows can hold. A failover, a handover or a rolling restart that keeps
-	// a majority running leaves the value as it is.
+	// A cold start is a start while no majority of the replicas is running. A second history can
+	// only begin with one, whether it comes from a copy of the disks, old disks, a restore, a new
+	// cluster or a forced start. Each cold start gets a random value, so it differs from any value
+	// that the rows can have recorded. A failover, a handover or a rolling restart that keeps a
+	// majority running leaves the value as it is.
 	ColdStart() uint64
 }
 
@@ -81,12 +81,12 @@ type Engine interface {
 	// not overlap on one node, but may on different nodes.
 	Run(ctx context.Context, lead Lead) error
 
-	// Leave is called at a clean stop, while Run still works and the node still
-	// answers. It marks this node as stopping, and hands over the shards that can go
-	// on without it, if the engine is able to. It returns within two seconds with the
-	// shards that lose their majority when the stopping nodes are gone. If all nodes
-	// stop at once, those that return a shard are a majority of it until one of them
-	// ends its Run. A node that does not answer in time counts as gone.
+	// Leave is called at a clean stop, while Run still works and the node still answers. It marks
+	// this node as stopping, and hands over the shards that can go on without it, if the engine is
+	// able to. It returns within two seconds with the shards that lose their majority when the
+	// stopping nodes are gone. If all nodes stop at once, the nodes that return a shard still form
+	// a majority of it, until one of them ends its Run. A node that does not answer in time counts
+	// as gone.
 	Leave(ctx context.Context) []ids.Shard
 
 	// Leader returns the URL of the node that probably leads a shard, or "".
@@ -102,12 +102,12 @@ type Engine interface {
 	// that it still has replicas of. A refusal wraps cluster.ErrRefused.
 	SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error)
 
-	// SetFitness says how fit this node is to lead. The engine moves its shards to
-	// fitter nodes if there are any, and gives it none for balance while it is impaired.
+	// SetFitness says how fit this node is to lead. The engine moves its shards to fitter nodes if
+	// there are any, and does not move shards to it for balance while it is impaired.
 	SetFitness(cluster.Fitness)
 
-	// Trouble returns why nothing should be deleted on a shard that this node
-	// leads, such as replicas that differ, or nil.
+	// Trouble returns a reason why nothing should be deleted on a shard that this node leads, such
+	// as replicas that differ. It returns nil if there is none.
 	Trouble(id ids.Shard) error
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 )
 
-// An Event is something that befalls one shard's replicas.
+// An Event is something that happens to one shard's replicas.
 type Event struct {
 	Name string
 	// Cold says that the event must change ColdStart. Any other must leave it as it is.
@@ -33,7 +33,8 @@ func RunStarts(t *testing.T, begin func() (engine.Shard, engine.Guard), events [
 		}
 		seen[now] = true
 		last = now
-		// As a catalog does. A commit that a change of leader cuts short does no harm here.
+		// Commit the value, as a catalog does. It does no harm here if a change of leader makes the
+		// commit fail.
 		_ = shard.Commit(guard, batch("cold="+strconv.FormatUint(now, 10)))()
 	}
 }

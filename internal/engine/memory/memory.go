@@ -1,5 +1,4 @@
-// Package memory is a shard that lives in memory, for the tests of whatever
-// stands on an engine.
+// Package memory is a shard that lives in memory, for the tests of code that uses an engine.
 package memory
 
 import (

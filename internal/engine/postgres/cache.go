@@ -24,10 +24,10 @@ const (
 // nothing. It is not safe for concurrent use, except for get.
 type cache struct {
 	rows  btree.Map[string, string]
-	spans btree.Map[string, string] // from → to; no two touch
+	spans btree.Map[string, string] // maps the start of each span to its end; no two spans touch
 
 	size, budget int
-	hand         string // where eviction goes on
+	hand         string // the key at which eviction continues
 }
 
 func newCache(budget int) *cache { return &cache{budget: budget} }
@@ -67,7 +67,8 @@ func (c *cache) scan(from, to string) iter.Seq[row] {
 	if rows := first(&c.rows, from, to); len(rows) < run {
 		return slices.Values(rows)
 	}
-	// A copy is free now, but makes the next writes slow.
+	// Copying the tree is free now, but makes the next writes slow, so it is done only for a long
+	// scan.
 	view := c.rows.Copy()
 	return func(yield func(row) bool) {
 		view.Ascend(from, func(key, value string) bool { return key < to && yield(row{key, value}) })
@@ -128,9 +129,9 @@ func (c *cache) cover(from, to string) {
 	c.set(&c.spans, from, to)
 }
 
-// evict goes round the keys and forgets what it comes to. That is no better
-// than evicting at random, but costs a read nothing, and a hot row is back
-// after one round trip.
+// evict removes rows until the cache fits its budget. It cycles through the keys in order. That is
+// no better than evicting at random, but it adds no cost to reads, and a hot row is back after one
+// round trip.
 func (c *cache) evict() {
 	for c.size > c.budget {
 		var from, to string

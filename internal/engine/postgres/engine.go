@@ -49,7 +49,7 @@ var sessionSettings = map[string]string{
 	"jit":                                 "off",
 	"max_parallel_workers_per_gather":     "0",
 	"default_transaction_isolation":       "read committed",
-	"client_min_messages":                 "warning", // the writer must see them
+	"client_min_messages":                 "warning", // the writer must see warnings; see writer.warning
 	"idle_in_transaction_session_timeout": "30s",     // a frozen node must not hold up vacuum
 }
 
@@ -58,8 +58,8 @@ type Options struct {
 	Config     config.Node
 	Log        *slog.Logger
 	Repository ids.Repository
-	// Founded reports whether a shard has ever served. Such a shard is not made
-	// again, because an empty catalog would take all its objects for strays.
+	// Founded reports whether a shard has ever served. Such a shard is not made again, because an
+	// empty catalog would treat all its objects as orphans.
 	Founded func(context.Context, ids.Shard) (bool, error)
 }
 
@@ -77,7 +77,7 @@ type Engine struct {
 // Open returns an engine that does not connect until Run.
 func Open(o Options) (*Engine, error) {
 	settings, err := pgxpool.ParseConfig(o.Config.Postgres.URL)
-	if err != nil { // it may quote the password
+	if err != nil { // do not pass the error on, because it may quote the password
 		return nil, errors.New(`postgres.url: write it like "postgres://user:password@host:5432/database", and check the files that it names`)
 	}
 	maps.Copy(settings.ConnConfig.RuntimeParams, sessionSettings)
@@ -157,7 +157,8 @@ func (e *Engine) Nodes() []string { return e.roster.Load().nodes }
 // Shards implements engine.Engine.
 func (e *Engine) Shards() int { return len(e.roster.Load().leaders) }
 
-// Trouble implements engine.Engine. The database's replicas are out of its sight.
+// Trouble implements engine.Engine. It returns nil, because this engine cannot see the database's
+// replicas.
 func (e *Engine) Trouble(ids.Shard) error { return nil }
 
 // Rejoined returns nil while the node renews its leases.

@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// A node loses its shards when the database has not heard from it for a term.
+	// A node loses its shards when the database has not heard from it for leaseTerm.
 	leaseTerm  = 1500 * time.Millisecond
 	renewEvery = 200 * time.Millisecond
 )
 
-// A roster is who had which lease at one moment. It is never changed.
+// A roster records which node had which lease at one moment. It is never changed.
 type roster struct {
 	read    time.Time
-	server  string // where it was read
+	server  string // the database server from which it was read
 	nodes   []string
 	leaders map[ids.Shard]string
 }
@@ -33,14 +33,15 @@ type roster struct {
 type tenure struct {
 	resign context.CancelFunc
 	ended  chan struct{}
-	server string // where its lease is
+	server string // the database server that has its lease
 }
 
 // keepLeases leads the shards whose leases this node has, until ctx ends.
 func (e *Engine) keepLeases(ctx context.Context, lead engine.Lead) {
 	var conn *pgx.Conn
 	tenures := map[ids.Shard]tenure{}
-	for going, failing := true, false; going; going = clock.Sleep(ctx, renewEvery) {
+	failing := false
+	for going := true; going; going = clock.Sleep(ctx, renewEvery) {
 		var err error
 		conn, err = e.renew(ctx, conn)
 		if err != nil && !failing && ctx.Err() == nil {
@@ -84,9 +85,10 @@ func (e *Engine) takeUp(ctx context.Context, id ids.Shard, lead engine.Lead) ten
 	return t
 }
 
-// renew returns the connection to use next time, which is nil after an error.
+// renew renews this node's leases and reads the roster. It returns the connection to use next time,
+// which is nil after an error.
 func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err error) {
-	// An exchange that is cut short would take with it the connection that dropLeases needs.
+	// Do not let ctx cancel the exchange. That would close the connection, which dropLeases needs.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*leaseTerm)
 	defer cancel()
 	if conn != nil && serverOf(conn.PgConn()) == e.avoided() {
@@ -166,7 +168,8 @@ func (e *Engine) dropLeases(conn *pgx.Conn) {
 	}
 }
 
-// SetNodeState takes a lost node off the list. A node has no replicas, so there is nothing else to order.
+// SetNodeState removes a dead node from the list. With this engine a node has no replicas, so
+// draining and undraining are refused.
 func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error) {
 	if nodeState != cluster.Removed {
 		return nil, fmt.Errorf("%w: with PostgreSQL a node has no replicas; just stop or start it", cluster.ErrRefused)

@@ -11,10 +11,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// After a failover, the old primary may run on and still call itself a primary,
-// though no standby acknowledges its commits any more. So each node commits a probe
-// now and then. It leaves a server only when the probe hangs there and succeeds on
-// another: a standby that was promoted by mistake draws nobody from a primary that works.
+// After a failover, the old primary may run on and still call itself a primary, though no standby
+// acknowledges its commits any more. So each node commits a probe now and then. A node leaves a
+// server only when the probe hangs there and succeeds on another. So a standby that was promoted by
+// mistake does not attract nodes away from a primary that works.
 const (
 	probeEvery   = time.Second
 	probeTimeout = 3 * time.Second
@@ -60,7 +60,8 @@ func (e *Engine) followPrimary(ctx context.Context) {
 	hangUp(conn)
 }
 
-// checkPrimary returns the connection to use next time, or nil.
+// checkPrimary probes the current server, and switches to another if only that one can commit. It
+// returns the connection to use next time, or nil.
 func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn) *pgx.Conn {
 	if conn == nil {
 		var err error
@@ -109,8 +110,8 @@ func (e *Engine) connectAvoiding(ctx context.Context, server string) (conn *pgx.
 	return conn, err
 }
 
-// preferLastHost puts first the host that the probe last connected to. One that is
-// frozen or powered off would use up all the time that other connections are given.
+// preferLastHost puts first the host that the probe last connected to. Otherwise a host that is
+// frozen or powered off could use up a new connection's whole timeout.
 func (e *Engine) preferLastHost(settings *pgconn.Config) {
 	last := e.lastHost.Load()
 	if last == nil {

@@ -16,7 +16,7 @@ const selectPage = `SELECT g.epoch, g.seq, g.token, r.key, r.value FROM tidemark
 	(SELECT * FROM %s WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3) r ON true WHERE g.id = %d ORDER BY r.key`
 
 const (
-	// beyond is after every key.
+	// beyond sorts after every key.
 	beyond = "\xff"
 	// Most scans stop at their first row, and the rest want hundreds.
 	firstPage, pageGrowth, largestPage = 4, 16, 1024
@@ -58,8 +58,8 @@ func (p *page) decode(rows pgx.Rows) error {
 	return err
 }
 
-// Get implements engine.Reader. It asks for the first row at or after the key,
-// so that a miss shows the whole gap that it fell in.
+// Get implements engine.Reader. It asks for the first row at or after the key, so that after a miss
+// the cache knows the whole gap between two keys to be empty.
 func (s *shard) Get(key []byte) ([]byte, bool, error) {
 	s.mu.RLock()
 	value, found, known := s.cache.get(string(key))
@@ -149,7 +149,8 @@ func (s *shard) fetch(db sender, b *pgx.Batch, p *page) error {
 	return s.await(ctx, p.guard, p.token)
 }
 
-// fetchFirst fills a page from a new snapshot, and caches it unless a commit has overtaken it.
+// fetchFirst fills a page from a new snapshot, and caches it unless a commit has been acknowledged
+// since that snapshot.
 func (s *shard) fetchFirst(db sender, b *pgx.Batch, p *page) error {
 	s.mu.RLock()
 	before := s.acknowledged

@@ -34,7 +34,7 @@ func (e *Engine) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*timeout)
 	defer cancel()
 	return pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error {
-		// While we hold this lock no other node can make a shard, and so none can found one.
+		// While we hold this lock no other node can make a shard, so no shard can be founded twice.
 		if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tidemark.prepare'));`+schema); err != nil {
 			return err
 		}

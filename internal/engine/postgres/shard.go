@@ -17,11 +17,10 @@ var (
 
 // A shard is an engine.Shard.
 //
-// PostgreSQL may show a transaction that no standby has: after a restart, or
-// when its wait for them was cancelled. A failover can still undo that one, and
-// a DELETE cannot be undone (I6). So every read fetches the guard along with
-// the rows, and counts only once this node's own commits have been
-// acknowledged that far.
+// PostgreSQL may show a transaction that no standby has, after a restart or when its wait for the
+// standbys was cancelled. A failover can still undo such a transaction, but an object that was
+// deleted because of it cannot be brought back (I6). So every read fetches the guard along with the
+// rows, and returns only once this node's own commits have been acknowledged up to that guard.
 type shard struct {
 	*Engine
 	id      ids.Shard
@@ -52,11 +51,12 @@ func (s *shard) close() {
 	s.writers.Wait()
 }
 
-// Era implements engine.Shard. Whether a failover of the database lost commits is
-// out of its sight; the catalog finds that out after the cold start.
+// Era implements engine.Shard. This engine cannot see whether a failover of the database lost
+// commits. The catalog finds that out after the cold start.
 func (s *shard) Era() uint64 { return 0 }
 
-// ColdStart implements engine.Shard. Every restart or failover of the database is one.
+// ColdStart implements engine.Shard. Every restart or failover of the database counts as a cold
+// start.
 func (s *shard) ColdStart() uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -70,14 +70,16 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	s.pool.Reset() // the last epoch may have ended with the server that these connections lead to
+	// The pooled connections may lead to the server whose failure ended the last epoch.
+	s.pool.Reset()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writer != nil {
 		s.writer.stop()
 	}
-	// The budget must hold even if this node comes to lead every shard.
-	s.writer, s.cache = w, newCache(s.Config.CacheMiB<<20/max(s.Config.Shards, s.Shards()))
+	// Divide the memory so that it is enough even if this node comes to lead every shard.
+	s.writer = w
+	s.cache = newCache(s.Config.CacheMiB << 20 / max(s.Config.Shards, s.Shards()))
 	s.acknowledged = engine.Guard{Epoch: w.epoch}
 	s.lastToken = w.token
 	s.lastColdStart = w.coldStart

@@ -40,7 +40,7 @@ func (c *commit) decode(batch *engine.Batch) error {
 type writer struct {
 	*shard
 	epoch uint64
-	token uint64 // tells this epoch from one with the same number in another history
+	token uint64 // distinguishes this epoch from one with the same number in another history
 	// coldStart is the shard's, as the transaction that began the epoch saw it.
 	coldStart uint64
 
@@ -68,7 +68,7 @@ func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	w.warning = nil // one at the login is not about a commit
+	w.warning = nil // a warning at login is not about a commit
 	var b pgx.Batch
 	b.Queue(`SELECT * FROM tidemark.begin_epoch($1, $2, $3)`, int(s.id), w.token, s.standbys()).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&w.epoch, &w.coldStart) })

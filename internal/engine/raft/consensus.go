@@ -25,12 +25,14 @@ import (
 // nothing that happens under that lock may wait for the disk or the network.
 
 const (
-	// A leader sends this much in one message, and this much before it hears an answer.
+	// These limit the size of one message, and how much a leader sends to a follower before it has
+	// an acknowledgement.
 	maxMessageBytes  = 1 << 20
 	maxInflightBytes = 16 << 20
 	maxInflight      = 1024
 
-	// Nobody waits for a follower to apply. It does so at the next beat, or when it has this many entries.
+	// Nobody waits for a follower to apply entries, so it does that only at the next beat of the
+	// timer, or when it has this many.
 	followerApplies = 64
 )
 
@@ -39,17 +41,18 @@ type consensus struct {
 	mu      sync.Mutex
 	node    *raft.RawNode // nil once the replica has stopped
 	commit  uint64
-	version uint64 // of the member list that Raft has
+	version uint64 // the version of the member list that Raft has
 
 	held      []heldMessages // in the order of the log
-	proposals []proposal     // likewise
+	proposals []proposal     // in the order of the log
 	toApply   []task
 
-	// quiet is set while Raft takes an acknowledgement. It then sends empty messages only to
-	// spread the news of a commit, which the next entries or the next heartbeat bring as well.
+	// quiet is set while Raft processes an acknowledgement, and suppresses its empty append
+	// messages. Their only purpose is to announce a new commit index, which the next entries or the
+	// next heartbeat will carry anyway.
 	quiet      bool
 	hadQuorum  time.Time
-	stood      *candidacy      // its last
+	stood      *candidacy      // its last request for pre-votes
 	handover   *handover       // or nil
 	rebuilding map[uint64]bool // the followers to which rows are being sent
 }
@@ -63,7 +66,7 @@ type heldMessages struct {
 // A proposal is an entry whose result somebody waits for.
 type proposal struct {
 	at   cluster.Position
-	done chan rows.Result // with room for the result
+	done chan rows.Result // buffered, so that sending the result never blocks
 }
 
 // A task is an entry on its way to the log, or from there to the rows.
@@ -72,7 +75,8 @@ type task struct {
 	done  chan rows.Result // or nil
 }
 
-// A leadership says whom a replica takes for the leader of its present term, or 0.
+// A leadership is a replica's current term, and the ID of the leader that it knows for that term,
+// or 0.
 type leadership struct{ id, term uint64 }
 
 func (r *replica) startRaft() error {
@@ -88,12 +92,13 @@ func (r *replica) startRaft() error {
 		var err error
 		r.node, err = raft.NewRawNode(&raft.Config{
 			ID: r.id, Storage: r.log, Applied: min(r.rows.Applied(), status.Commit),
-			ElectionTick: 2, HeartbeatTick: 1, // it is never ticked
+			ElectionTick: 2, HeartbeatTick: 1, // we never call Tick; see heartbeat.go
 			AsyncStorageWrites: true, PreVote: true, StepDownOnRemoval: true,
 			DisableProposalForwarding: true, // a deposed arbiter's Begin would end its successor's epoch
 			MaxSizePerMsg:             maxMessageBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflight,
 			MaxCommittedSizePerReady: math.MaxInt64,
-			// It speaks of every election, and panics when one of its rules is broken.
+			// Discard Raft's log, which mentions every election. This logger still panics when one
+			// of Raft's invariants is broken.
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 		})
 		if err != nil {
@@ -135,7 +140,8 @@ func (r *replica) guarded(work func()) {
 	work()
 }
 
-// step ignores Raft's errors, which only say that it has no use for the message.
+// step passes a message to Raft. It ignores Raft's errors, which only say that Raft has no use for
+// the message.
 func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 
 // receive takes a message from another replica.
@@ -145,8 +151,9 @@ func (r *replica) receive(m *pb.Message) {
 			r.quiet = m.GetType() == pb.MsgAppResp && !m.GetReject()
 			leader, term := r.follows()
 			r.step(m)
-			// A follower with a later term deposes a leader, but may be unable to win: it has just passed
-			// the gate, or it stood too late in a handover. The others then need not wait for a timeout.
+			// A follower with a later term makes this leader step down, but may be unable to win
+			// itself, because it has just passed the start gate or stood too late in a handover. So
+			// stand for election again at once, instead of leaving the shard to wait for a timeout.
 			if leader == r.id && m.GetTerm() > term && m.GetType() == pb.MsgAppResp {
 				r.stand()
 			}
@@ -226,7 +233,7 @@ func (r *replica) save(m *pb.Message, votes []*pb.Message) {
 	}
 }
 
-// release lets go of the messages that the log has made good.
+// release sends the held messages whose writes have become durable.
 func (r *replica) release() {
 	if len(r.held) == 0 {
 		return
@@ -293,8 +300,8 @@ func (r *replica) updateMembers() {
 	}
 }
 
-// handOut queues committed entries for the rows. Raft is told at once that they are
-// applied, since all that it needs for itself is the member list.
+// handOut queues committed entries to be applied to the rows. Raft is told at once that they are
+// applied, since the only state that it depends on is the member list.
 func (r *replica) handOut(m *pb.Message) {
 	awaited := false
 	for _, entry := range m.GetEntries() {
@@ -349,8 +356,8 @@ func (r *replica) apply(stop <-chan struct{}) error {
 	}
 }
 
-// propose appends an entry, of which it keeps nothing, if the replica leads in this term.
-// Nothing ever comes on the channel if the term ends first.
+// propose appends an entry if the replica leads in the given term. The caller may reuse the entry's
+// data. If the term ends before the entry is applied, nothing is ever sent on the channel.
 func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, error) {
 	var done chan rows.Result
 	r.drive(func() {
@@ -370,7 +377,8 @@ func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, err
 	return done, nil
 }
 
-// appendEntry also advances, because that is how the next call learns its entry's index.
+// appendEntry proposes an entry to Raft. It also calls advance, so that the log's last index is up
+// to date when the next call works out its entry's index.
 func (r *replica) appendEntry(t task) {
 	last, _ := r.log.LastIndex() // it cannot fail
 	_, term := r.follows()
@@ -400,20 +408,22 @@ func (r *replica) transfer(to uint64) {
 	})
 }
 
-// checkHandover gives up soon if the other voter has fallen silent, and later if it is only slow.
+// checkHandover abandons a handover that is failing. It does so soon if the other voter has fallen
+// silent, and later if it is only slow.
 func (r *replica) checkHandover(now time.Time) {
 	h := r.handover
 	if h == nil || now.Sub(h.began) < handoverTimeout && r.progress(h.to).silence() < targetHeard {
 		return
 	}
 	r.handover = nil
-	r.node.TransferLeader(r.id) // which is how Raft is told to give up
+	r.node.TransferLeader(r.id) // a transfer to oneself cancels the transfer
 	for _, t := range h.waiting {
 		r.appendEntry(t)
 	}
 }
 
-// assumeCommitted tells Raft that the log is committed up to an index, by a heartbeat from nobody.
+// assumeCommitted tells Raft that the log is committed up to the entry that made a member list. It
+// does so with a fake heartbeat that has no sender.
 func (r *replica) assumeCommitted(members cluster.Members) {
 	r.drive(func() {
 		if _, term := r.follows(); r.log.Awaits(members) {

@@ -15,18 +15,18 @@ import (
 const (
 	// A new leader changes nothing for this long, so that all views can catch up.
 	awaitBalance = time.Second
-	// A leader has warmed up after this long, and a busy cluster may move the next.
+	// After this long a new leader counts as warmed up, and a busy cluster may move the next one.
 	warmUp = 3 * time.Second
 	// A handover that fails holds up commits for a moment, so one
 	// that is only for balance is not tried again soon.
 	balanceRetry = 10 * time.Second
 	unfitRetry   = 3 * time.Second
 	resignRetry  = time.Second
-	// A transfer target has answered this recently. Gossip takes seconds to
-	// notice a frozen node, which meanwhile looks idle and so the best choice.
+	// A voter is chosen to take over only if it has answered within this time. Gossip takes seconds
+	// to notice a frozen node, which meanwhile looks idle and so seems the best choice.
 	targetHeard = 120 * time.Millisecond
 
-	// A leader whose log hangs commits through its followers. It stays for up to
+	// A leader whose log hangs can still commit through its followers. It keeps leading for up to
 	// hungLogTimeout, unless no commit has got through for stillAfter.
 	hungLogTimeout = 5 * time.Second
 	stillAfter     = 300 * time.Millisecond
@@ -36,7 +36,8 @@ const (
 	digestEvery   = time.Second
 )
 
-// A leaderController does a leader's share of running the cluster.
+// A leaderController does the work that only a shard's leader does: handovers, changes of members,
+// and starting digests.
 type leaderController struct {
 	*replica
 	handedOver time.Time
@@ -91,15 +92,16 @@ func (st *leaderController) work(view cluster.View) {
 			return
 		}
 	}
-	// It does not wait for the commit, because a slow node must be free to hand over.
+	// Do not wait for this commit, because a slow node must stay free to hand over.
 	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
 		st.digested = time.Now()
-		s.start(rows.TakeDigest(st.audit.next(st.rows.Digests()))) // if it fails, the next one makes up for it
+		s.start(rows.TakeDigest(st.digestCheck.next(st.rows.Digests()))) // if it fails, the next one makes up for it
 	}
 }
 
-// diskHangs reports whether the node's log hangs, and either has done so for long or the
-// shard stands still, as it does when reads hang too. A move would only cost a busy shard its cache.
+// diskHangs reports whether the node's log hangs badly enough to hand over. That is when it has
+// hung for long, or when the shard makes no progress, as happens if reads hang too. In other cases
+// a move would only cost a busy shard its cache.
 func (st *leaderController) diskHangs() bool {
 	if applied := st.rows.Applied(); applied != st.applied {
 		st.applied = applied
@@ -123,7 +125,8 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
 		return false
 	}
-	// One that has just thawed answers at once, and its report still says that it is ready.
+	// Check its progress too. A node that has just been unfrozen answers at once, and its old
+	// report still says that it is ready.
 	if p := st.progress(id); p.silence() > targetHeard || p.acked.Load()+readyLag < st.log.Status().Commit {
 		return false
 	}
@@ -137,12 +140,13 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
 	ctx, cancel := context.WithTimeout(s.ctx, changeTimeout)
 	defer cancel()
-	// Commits wait for a promotion. Then any log with a write that counted on the
-	// new voter also knows that it is one, and the start gate will ask it.
+	// Hold back other commits during a promotion. Then any log that has a write which relied on the
+	// new voter also shows that it is a voter, so the start gate will poll it.
 	if c.Action == cluster.Promote {
 		s.order.Lock()
 		defer s.order.Unlock()
-		// Until a dead voter is removed, each commit needs all the others.
+		// Plan the next step at once, because until a dead voter is removed, each commit needs all
+		// the others.
 		st.planned = time.Time{}
 	}
 	_, err := s.propose(raftlog.ChangeEntry(version, c))(ctx.Done())

@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// A leader gives a sign of life at every beat, whatever its disk does.
+// A leader sends a heartbeat at every beat of its node's timer, even if its disk hangs.
 // journal/failure-detector.md has the reasons for these values.
 const (
-	// A follower suspects its leader after twice the longest silence that has lately
-	// ended well, within these bounds. So a busy machine gets more time.
+	// A follower suspects its leader after twice the longest recent gap between two of its
+	// heartbeats, within these bounds. So a busy machine gets more time.
 	shortestSilence = 150 * time.Millisecond
 	longestSilence  = 600 * time.Millisecond
 	silenceMemory   = 30 * time.Second
@@ -26,8 +26,8 @@ const (
 	// From the third in a row, each gets twice as long as the last, or slow disks would never finish one.
 	electionTimeout = 300 * time.Millisecond
 	mostDoublings   = 4
-	// A timer that is this late shows that this process stood still, and not the leader.
-	// The messages that came meanwhile then get as long to be read.
+	// If the timer fires this late, it was this process that was paused, and not the leader. The
+	// replica then allows the same time again to read the messages that arrived meanwhile.
 	ownPause = 30 * time.Millisecond
 )
 
@@ -38,7 +38,7 @@ type detector struct {
 	mu           sync.Mutex
 	leader, term uint64
 	lastSign     time.Time
-	hungUp       bool // the leader has been found to have stopped since then
+	hungUp       bool // the leader's process has been found to have stopped since lastSign
 	longestGap   time.Duration
 	longestGapAt time.Time
 
@@ -84,7 +84,7 @@ func (d *detector) leads(now time.Time, term uint64) {
 	d.elections = 0
 }
 
-// hangUp notes that a replica has ended its connection and refuses another.
+// hangUp records that a replica's node has closed its connection and refuses a new one.
 func (d *detector) hangUp(replica uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -100,15 +100,16 @@ func (d *detector) timeout() time.Duration {
 	return min(max(2*d.longestGap, shortestSilence), longestSilence)
 }
 
-// suspects reports whether the replica would let another stand. It does so a little
-// before it would stand itself, since their last signs did not come at the same moment.
+// suspects reports whether the replica would grant another's pre-vote. It does so a little before
+// it would stand itself, since the two did not get the leader's last heartbeat at the same moment.
 func (d *detector) suspects(now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return now.Sub(d.lastSign) >= d.timeout()*4/5
 }
 
-// overdue returns for how much longer than its timeout the leader has been silent, and who that is, or 0.
+// overdue returns how far past its timeout the leader's silence is, and the leader's ID, or 0 if
+// there is none.
 func (d *detector) overdue(now time.Time) (by time.Duration, leader uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -91,7 +91,7 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	if err := dirs.Make(dir); err != nil {
 		return d, err
 	}
-	// Even beside damaged rows, the log can say how far the shard had committed.
+	// Open the log even if the rows are damaged, because it shows how far the shard had committed.
 	applied := uint64(math.MaxUint64)
 	var rowsErr error
 	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
@@ -143,9 +143,9 @@ func (d *disk) close() error {
 	return errors.Join(rowsErr, logErr, d.mark.Close())
 }
 
-// passing reports whether a failure is the machine's, and says nothing about
-// the data.
-func passing(err error) bool {
+// transient reports whether a failure comes from the state of the machine, such as a full disk, and
+// so does not suggest that the data is damaged.
+func transient(err error) bool {
 	return slices.ContainsFunc([]error{
 		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
 		wal.ErrWrite,
@@ -154,9 +154,10 @@ func passing(err error) bool {
 
 // How full the disk is. The reserve is a tenth of the disk, and at most 1 GiB.
 const (
-	ample     = iota
-	low       // into the reserve: leaders refuse writes, and hand over if they can
-	exhausted // three quarters through it: replicas stop, until it is whole again
+	ample = iota
+	// part of the reserve is used: leaders refuse writes, and hand over if they can
+	low
+	exhausted // three quarters of it are used: replicas stop until all of it is free again
 )
 
 // ErrFull refuses a commit while the disk is low on space.
@@ -174,7 +175,7 @@ func reserveOf(total uint64) uint64 { return min(total/10, 1<<30) }
 func (e *Engine) spareBytes() uint64 {
 	free, total, err := e.tuning.space(e.opts.Dir)
 	if err != nil {
-		return math.MaxUint64 // whoever writes will meet the same trouble
+		return math.MaxUint64 // a write will run into the same error
 	}
 	return free - min(free, reserveOf(total))
 }
@@ -182,7 +183,7 @@ func (e *Engine) spareBytes() uint64 {
 func (e *Engine) measureRoom() {
 	free, total, err := e.tuning.space(e.opts.Dir)
 	if err != nil {
-		return // the replicas will meet the same trouble
+		return // the replicas will run into the same error
 	}
 	room := int32(ample)
 	reserve := reserveOf(total)

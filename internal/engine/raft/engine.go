@@ -52,8 +52,8 @@ type Options struct {
 
 // tuning has the values that only tests change.
 type tuning struct {
-	// A replica makes its rows durable after this much log, and keeps this many
-	// such stretches for followers that lag.
+	// A replica makes its rows durable after this much log, and keeps keptCheckpoints times as much
+	// log for followers that lag.
 	checkpointBytes, checkpointEntries uint64
 	keptCheckpoints                    int
 	// rebuildRate is how many bytes of rows a node sends a second.
@@ -82,7 +82,7 @@ func (t tuning) segment() raftlog.Size {
 	return raftlog.Size{Bytes: min(t.checkpointBytes, 4<<20), Entries: min(t.checkpointEntries, 4096)}
 }
 
-// tick is how often the slow work is looked at. No commit waits for it.
+// tick is how often the background work runs. No commit waits for it.
 const tick = 100 * time.Millisecond
 
 // An Engine is one node's replicas.
@@ -161,7 +161,8 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	return e, nil
 }
 
-// openMarks carries on without marks if it must. Every restart then takes the gate.
+// openMarks opens the node's restart marks. If it cannot, the node runs without them, and every
+// restart then has to pass the start gate in full.
 func (e *Engine) openMarks() {
 	var err error
 	e.marks, err = marks.Open(e.tuning.marksUnder, fmt.Sprint(e.self.Repository, " ", e.self.URL), e.opts.Dir)
@@ -208,7 +209,7 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	return errors.Join(e.marks.Close(), e.lock.Close())
 }
 
-// pause waits for news, or for a tick.
+// pause waits for a change, or for a tick.
 func pause(ctx context.Context, news <-chan struct{}) {
 	select {
 	case <-news:
@@ -302,8 +303,8 @@ func (e *Engine) Leader(id ids.Shard) string {
 	return e.peers.Leader(id)
 }
 
-// A newLeader is one that this node's replica has begun to follow. The replica hears
-// of it first, and is believed until gossip has had gossipLag to catch up.
+// A newLeader is a leader that this node's replica has begun to follow. The replica learns of it
+// before gossip does, so its information is preferred for the time gossipLag.
 type newLeader struct {
 	url string
 	at  time.Time
@@ -332,5 +333,5 @@ func (e *Engine) Trouble(id ids.Shard) error {
 	if r == nil {
 		return nil
 	}
-	return r.audit.trouble()
+	return r.digestCheck.trouble()
 }

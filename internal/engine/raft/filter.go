@@ -11,13 +11,13 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// allow sees each message, in or out, under the replica's lock. Raft expects to lose any, so dropping one
-// is always safe.
+// allow decides whether to let a message in or out. It runs under the replica's lock. Raft
+// tolerates lost messages, so dropping one is always safe.
 //
-// It enforces the floor: the replica neither hears nor sends a request for
-// votes on behalf of a log that may lack what it once acknowledged. It also sends
-// nothing to a removed replica, which a poll counts on. The rest only saves
-// time or space (journal/failover.md, journal/failure-detector.md).
+// Two of its rules are for safety. It enforces the floor: the replica neither receives nor sends a
+// request for votes for a log that may lack what the replica once acknowledged. And it sends
+// nothing to a removed replica, which PollVoters relies on. The other rules only save time or space
+// (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
 	incoming := m.GetTo() == r.id
 	if !incoming && r.k.members().Removed(m.GetTo()) {
@@ -73,7 +73,9 @@ func (r *replica) allowCandidate(m *pb.Message, incoming bool) bool {
 		return false
 	}
 	if r.stood.beats(c) || c.log.Before(r.log.Status().Log) {
-		r.stand() // the rival suspects the leader now, which it may not have done when it was last asked
+		// Stand again ourselves. The rival now suspects the leader, so it may grant a pre-vote that
+		// it refused before.
+		r.stand()
 		return !r.stood.beats(c)
 	}
 	r.detector.postpone(c.at.Add(firstPreVoteRetry))
@@ -102,19 +104,19 @@ func (p *progress) silence() time.Duration {
 	return math.MaxInt64
 }
 
-// A candidacy is a replica's asking whether it could win an election.
+// A candidacy is one replica's request for pre-votes.
 type candidacy struct {
 	id  uint64
 	log cluster.Position
 	at  time.Time
 }
 
-// crossing is well short of an election timeout, so that a replica which cannot
-// win mostly lets a rival through.
-const crossing = 100 * time.Millisecond
+// Two candidacies that are less than tieWindow apart count as simultaneous. It is well short of an
+// election timeout, so that a replica which cannot win soon lets a rival through.
+const tieWindow = 100 * time.Millisecond
 
-// beats breaks a tie between two that ask at once. Each would say yes to the
-// other and then vote for itself, which costs another timeout.
+// beats breaks a tie between two replicas that ask for pre-votes at the same time. Without it, each
+// would grant the other's pre-vote and then vote for itself, which costs another timeout.
 func (c *candidacy) beats(rival candidacy) bool {
-	return c != nil && rival.at.Sub(c.at) < crossing && (rival.log.Before(c.log) || rival.log == c.log && c.id < rival.id)
+	return c != nil && rival.at.Sub(c.at) < tieWindow && (rival.log.Before(c.log) || rival.log == c.log && c.id < rival.id)
 }

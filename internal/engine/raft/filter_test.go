@@ -15,7 +15,7 @@ func TestOfTwoCandidatesAtOnceOneGivesWay(t *testing.T) {
 		if a.beats(b) != want || b.beats(a) == want {
 			t.Errorf("against a log of %d entries: %v, and the other way round %v", index, a.beats(b), b.beats(a))
 		}
-		b.at = now.Add(crossing)
+		b.at = now.Add(tieWindow)
 		if a.beats(b) {
 			t.Error("an old candidacy stands in the way")
 		}

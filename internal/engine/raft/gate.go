@@ -11,15 +11,15 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// confirmQuorumTimeout is how long a replica tries only for the gentle way in. A
-// poll deposes the leader, which then costs an election.
+// confirmQuorumTimeout is how long a replica tries only for a quorum confirmation, before it also
+// tries a poll of all voters. A poll deposes the leader, which then costs an election.
 const confirmQuorumTimeout = 2 * time.Second
 
-// damageTimeout is how long a damaged replica waits to be rebuilt before it
-// tries its own data again, which may be all there is.
+// damageTimeout is how long a damaged replica waits to be rebuilt before it tries its own data
+// again, which may be the only copy left.
 const damageTimeout = 30 * time.Second
 
-// awaitPass holds a replica at the start gate. since is a time after its last
+// awaitPass keeps a replica at the start gate until it gets a pass. since is a time after its last
 // run ended.
 func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
 	waiting := phase{state: cluster.Waiting, disk: d}
@@ -106,8 +106,8 @@ func (k *supervisor) recall(d *disk) (cluster.Memory, bool) {
 	return d.log.Recall()
 }
 
-// pollVoters returns a pass whose term also says what kind of start this is. Every
-// majority has a replica that got such a pass, so every later leader knows.
+// pollVoters polls all voters, and returns a pass whose term also records what kind of start this
+// is. Every majority includes a replica that got such a pass, so every later leader knows of it.
 func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
 	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
@@ -122,11 +122,12 @@ func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since ti
 	if k.served.IsZero() {
 		served, err := k.hasServed(ctx, view)
 		if err != nil || !served {
-			return pass, err // in a founding, most logs are empty and nothing is lost
+			return pass, err // while a shard is being founded, most logs are empty and nothing is lost
 		}
 		k.served = time.Now()
 	}
-	// The founding may have ended only after the voters said that they were empty.
+	// Poll again, with reports from after we learnt that the shard has served. The voters may have
+	// reported empty logs only because the founding had not yet finished.
 	_, err = view.PollVoters(k.shard, k.served)
 	if err != nil {
 		return cluster.Pass{}, err
@@ -136,8 +137,8 @@ func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since ti
 	return pass, nil
 }
 
-// hasServed asks the bucket too, because the one log that is left may be from the
-// moment of the founding.
+// hasServed reports whether the shard has ever served. It asks the bucket too, because the only log
+// that is left may date from the founding.
 func (k *supervisor) hasServed(ctx context.Context, view cluster.View) (bool, error) {
 	if view.Committed(k.shard) {
 		return true, nil
@@ -170,14 +171,15 @@ func (k *supervisor) found(ctx context.Context, d *disk, bootstrapConfig cluster
 type quorumConfirmation struct {
 	Term    uint64
 	Members cluster.Members
-	// Welcome says that no run of the asking replica has yet spoken to any leader.
+	// Welcome says that the asking replica is new: no run of it has yet spoken to any leader.
 	Welcome bool `json:",omitempty"`
 }
 
-// askQuorum has the others commit, change leader and commit again. After the
-// first commit, nothing rests on what this replica may have forgotten. After
-// the change, no leader remembers it either. A replica that is welcomed
-// needs no change, since there is nothing to remember.
+// askQuorum gets a pass by quorum confirmation. It asks the other replicas to commit an entry,
+// change their leader, and commit again. After the first commit, nothing depends on what this
+// replica may have forgotten. After the change, no leader remembers what it had acknowledged
+// either. A new replica (see Welcome) needs no change of leader, since there is nothing to
+// remember.
 func (k *supervisor) askQuorum(ctx context.Context) (cluster.Pass, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmQuorumTimeout)
 	defer cancel()
@@ -208,8 +210,8 @@ func (k *supervisor) askQuorum(ctx context.Context) (cluster.Pass, error) {
 	return cluster.Pass{}, err
 }
 
-// confirmQuorum commits an entry for a replica at the gate, or steps down if this one
-// leads in the term resign.
+// confirmQuorum commits an entry for a replica at the start gate. If this replica leads in the term
+// resign, it steps down instead.
 func (r *replica) confirmQuorum(asker, resign uint64) (quorumConfirmation, error) {
 	s := r.leading.Load()
 	if s == nil {
@@ -226,15 +228,17 @@ func (r *replica) confirmQuorum(asker, resign uint64) (quorumConfirmation, error
 	return quorumConfirmation{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
 }
 
-// welcome reports, once, that this leader added a replica. The replica cannot know
-// that it is new, for its disk may have been wiped. But any other pass that it has
-// had is of a later term, and the commit has just shown that no such term has a leader.
+// welcome reports whether this leader added the replica, and returns true only once for it. The
+// replica cannot know itself that it is new, because its disk may have been wiped. But any other
+// pass that it could have had would be of a later term, and the commit has just shown that no such
+// term has a leader.
 func (r *replica) welcome(id, term uint64) bool {
 	last := r.welcomed.Load()
 	return id > last && id == r.log.AddedIn(term) && r.welcomed.CompareAndSwap(last, id)
 }
 
-// override makes this replica's log the truth, on an operator's word.
+// override carries out an operator's forced start, in which the shard continues from this replica's
+// log.
 func (k *supervisor) override(d *disk) error {
 	o, stalled := k.e.peers.View().Override(k.shard)
 	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {

@@ -44,8 +44,8 @@ func (e *Engine) Handler() http.Handler {
 	mux.HandleFunc("GET "+heartbeatsPath, e.serveHeartbeats)
 	mux.HandleFunc("GET "+rebuildPath+"{shard}", e.withReplica((*replica).serveRebuild))
 	mux.HandleFunc("POST "+confirmQuorumPath+"{shard}", e.withReplica(func(r *replica, w http.ResponseWriter, req *http.Request) {
-		asker, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
-		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // nor is a term
+		asker, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // an error gives 0, which is not a valid ID
+		resign, _ := strconv.ParseUint(req.FormValue("resign"), 10, 64) // an error gives 0, which is not a valid term
 		v, err := r.confirmQuorum(asker, resign)
 		gossip.Answer(w, v, err)
 	}))
@@ -54,7 +54,8 @@ func (e *Engine) Handler() http.Handler {
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		caller := gossip.CallerOf(req)
-		// This comes before any answer, so every voter that a poll has heard knows who asked.
+		// Record the caller's marks before answering, so that every voter whose report a poll has
+		// used knows under which marks the poller runs.
 		if caller.Marks != "" && caller.Repository == e.self.Repository {
 			e.marks.Meet(caller.URL, caller.Marks)
 		}
@@ -99,8 +100,8 @@ func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	gossip.Answer(w, status, nil)
 }
 
-// force hands an operator's override to the shard's supervisor. One that is not
-// taken up in time is withdrawn.
+// force hands an operator's override to the shard's supervisor. If the supervisor does not accept
+// it in time, it is withdrawn.
 func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
 	k := e.supervisor(shard)
 	if o, stalled := e.peers.View().Override(shard); !stalled || o.Survivor != e.self.URL {

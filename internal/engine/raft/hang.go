@@ -10,19 +10,20 @@ import (
 // election, and may hand over if it leads.
 const diskTimeout = 500 * time.Millisecond
 
-// A refusal for lack of room counts for this long. The leader asks again well before.
+// After a replica refuses a rebuild for lack of room, it counts as hung for this long. The leader
+// asks again well before that ends.
 const noRoomLasts = 3 * time.Second
 
 var errHung = errors.New("its disk has stopped answering")
 
-// A hang notices a replica that runs and gets nowhere.
+// A hang detects a replica that is running but makes no progress.
 type hang struct {
 	cause  atomic.Pointer[error]     // or nil
 	noRoom atomic.Pointer[time.Time] // when it last refused a rebuild for that reason
 
-	// The rest belongs to watchForHang.
+	// Only watchForHang uses the remaining fields.
 	applied uint64
-	waited  time.Duration // for the rows to get beyond that
+	waited  time.Duration // how long the rows have been stuck at that index
 }
 
 func (h *hang) hung() bool { return h.cause.Load() != nil }

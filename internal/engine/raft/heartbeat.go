@@ -12,13 +12,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Raft's own clock never ticks here. Instead the node has one timer, and at each beat of
-// it sends one frame to each node that follows any of its leaders. The frame has a heartbeat
-// for each such replica. A heartbeat is a heartbeat, but Raft is shown it only if it has
-// news, so an idle shard costs next to nothing. journal/failure-detector.md has the reasons.
+// Raft's own clock never ticks here. Instead the node has one timer, and at each beat of it sends
+// one frame to each node that follows any of its leaders. The frame has a heartbeat for each such
+// replica. The receiver passes a heartbeat on to Raft only if it has new information, so an idle
+// shard costs almost nothing. journal/failure-detector.md has the reasons.
 const (
 	beatEvery = 30 * time.Millisecond
-	// Followers answer at every few beats, and links are kept open at every few more.
+	// Followers answer once in beatsPerAnswer beats, and idle connections get an empty frame once
+	// in beatsPerKeepAlive beats.
 	beatsPerAnswer    = 2
 	beatsPerKeepAlive = 20
 
@@ -33,7 +34,7 @@ type heartbeat struct {
 	shard          ids.Shard
 	from, to, term uint64
 	fromLeader     bool
-	commit         uint64 // no further than the follower's log is known to match
+	commit         uint64 // the commit index, but no further than the follower's log is known to match
 }
 
 func (p heartbeat) append(frame []byte) []byte {
@@ -51,7 +52,7 @@ func readHeartbeat(in *codec.Reader) heartbeat {
 // A beat is one turn of the node's timer.
 type beat struct {
 	now    time.Time
-	late   bool // this process has stood still
+	late   bool // this process has been paused
 	answer bool
 	frames map[string][]byte // by URL
 }
@@ -163,14 +164,15 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 		r.checkHandover(b.now)
 	}
 	if b.now.Sub(r.hadQuorum) > quorumTimeout/2 {
-		// The first check forgets who has been active, and so the second finds nobody.
+		// Make Raft step down. The first check clears its record of which followers are active, so
+		// the second finds no quorum.
 		r.stepOwn(pb.MsgCheckQuorum)
 		r.stepOwn(pb.MsgCheckQuorum)
 	}
 }
 
 func (r *replica) stepOwn(kind pb.MessageType) {
-	_ = r.node.Step(&pb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // Raft takes any message from there
+	_ = r.node.Step(&pb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // Raft accepts any type of message from this sender
 }
 
 func (r *replica) receiveHeartbeat(p heartbeat) {
@@ -197,7 +199,8 @@ func (r *replica) receiveHeartbeat(p heartbeat) {
 	})
 }
 
-// resend has Raft try again with a follower that is in reach and lacks entries, in case a message was lost.
+// resend has Raft try again with a follower that is reachable and lacks entries, in case a message
+// was lost.
 func (r *replica) resend(follower uint64) {
 	last, _ := r.log.LastIndex() // it cannot fail
 	lacks := false
@@ -228,8 +231,9 @@ func (r *replica) standIfDue(now time.Time) {
 	}
 }
 
-// stand is the only way to an election, apart from a handover. A replica that is below its
-// floor must not stand, for if it is the only voter of an outdated list it needs no message to win.
+// stand starts an election. It is the only way to one, apart from a handover. A replica that is
+// below its floor must not stand. Dropping its messages would not be enough, because if it is the
+// only voter of an outdated member list, it needs no message to win.
 func (r *replica) stand() {
 	status := r.log.Status()
 	if !status.Learner && !status.BelowFloor && r.k.e.wal.WriteTakes() < diskTimeout {

@@ -19,8 +19,8 @@ const (
 	linger = 100 * time.Millisecond
 )
 
-// Leave implements engine.Engine. The node asks the others only after it has marked
-// itself, so of two that stop at once, at least one knows of the other.
+// Leave implements engine.Engine. The node marks itself as stopping before it polls the others. So
+// if two nodes stop at once, at least one knows of the other.
 func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 	e.stopping.Store(true)
 	e.peers.Announce()

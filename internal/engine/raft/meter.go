@@ -14,12 +14,13 @@ const meterMemory = 10 * time.Second
 type meter struct {
 	rate atomic.Int64 // bytes a second
 
-	// The rest belongs to note.
+	// Only the method note uses the remaining fields.
 	written uint64
 	noted   time.Time
 }
 
-// note takes the log's size. While a replica catches up, its growth says nothing.
+// note updates the rate from the log's size. It ignores growth while the replica is catching up,
+// which does not reflect the load.
 func (m *meter) note(now time.Time, written uint64, caughtUp bool) {
 	if passed := now.Sub(m.noted); caughtUp && passed > 0 {
 		kept := math.Exp(-float64(passed) / float64(meterMemory))

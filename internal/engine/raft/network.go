@@ -25,8 +25,8 @@ type network struct {
 	peers atomic.Pointer[map[string]*peer]
 }
 
-// A peer is the way to one node, for all shards. Heartbeats have a connection of their
-// own, so that they never wait behind entries.
+// A peer has the connections to one node, which all shards share. Heartbeats have a connection of
+// their own, so that they never wait behind entries.
 type peer struct {
 	messages, heartbeats *wire.Link
 }
@@ -52,8 +52,8 @@ func (n *network) peer(url string) *peer {
 	return peers[url]
 }
 
-// keep closes the links to all other nodes than these. It has those ready for an
-// election, by sending them an empty frame.
+// keep closes the links to all nodes but these. It keeps the links to these open, and so ready for
+// an election, by sending an empty frame.
 func (n *network) keep(urls map[string]bool) {
 	for url := range urls {
 		n.peer(url).messages.Send(func(frame []byte) []byte { return frame })
@@ -105,14 +105,15 @@ func (e *Engine) serveMessages(w http.ResponseWriter, req *http.Request) {
 	e.serveFrames(w, req, func(frame *codec.Reader) {
 		r := e.running(ids.Shard(frame.Number()))
 		m := frame.Message()
-		if r != nil && frame.Err() == nil && m.GetSnapshot() == nil { // a snapshot comes only behind its rows
+		if r != nil && frame.Err() == nil && m.GetSnapshot() == nil { // a snapshot is accepted only in a rebuild, after its rows
 			r.receive(m)
 		}
 	})
 }
 
-// serveHeartbeats saves the wait for a timeout when a leader's process has died. It
-// calls back first, because a proxy or a firewall can end connections too.
+// serveHeartbeats receives a node's heartbeats. When the connection ends, it checks whether that
+// node's process has died, so that its followers need not wait for a timeout. It checks by dialling
+// the node, because a proxy or a firewall can end connections too.
 func (e *Engine) serveHeartbeats(w http.ResponseWriter, req *http.Request) {
 	from := gossip.CallerOf(req).URL
 	frames := e.serveFrames(w, req, func(frame *codec.Reader) {
@@ -122,7 +123,7 @@ func (e *Engine) serveHeartbeats(w http.ResponseWriter, req *http.Request) {
 		}
 	})
 	if frames == 0 {
-		return // it was such a call
+		return // this connection was only another node's check of that kind
 	}
 	orphans := map[*replica]uint64{}
 	for _, r := range e.replicas() {

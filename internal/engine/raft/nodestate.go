@@ -12,9 +12,9 @@ import (
 
 const spreadTimeout = 2 * time.Second
 
-// SetNodeState orders a node in or out of service, and returns the shards that still
-// have a replica on it. The order never depends on those, because this node's
-// view may be stale, and its order would outrank one from a better view.
+// SetNodeState orders a node in or out of service, and returns the shards that still have a replica
+// on it. It gives the order even if the node seems to have no replicas, because this node's view
+// may be stale, and its order would outrank one from a better view.
 func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster.NodeState) ([]ids.Shard, error) {
 	view := e.peers.View()
 	old := e.peers.NodeState(url)
@@ -27,7 +27,8 @@ func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster
 		}
 	}
 	e.peers.Order(url, nodeState)
-	// This may be the very node that the caller is about to turn off.
+	// Wait until another node has the order, because this may be the very node that the caller is
+	// about to turn off.
 	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
 	for changed := e.peers.Changed(); !e.peers.Spread(url); changed = e.peers.Changed() {
@@ -36,5 +37,5 @@ func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster
 			return nil, errors.New("no other node has heard the order yet")
 		}
 	}
-	return e.peers.View().ShardsOn(url), nil // with the lists of the node that has heard
+	return e.peers.View().ShardsOn(url), nil // this view includes the lists of the node that has the order
 }

@@ -20,8 +20,8 @@ func (e *Engine) watchReplicas(elapsed time.Duration) {
 	e.reportRoom()
 }
 
-// countStoppedTime counts only while the shard has a leader. Without one, a healthy
-// replica has to wait too.
+// countStoppedTime adds to the time for which the replica has been stopped. It counts only while
+// the shard has a leader, because without one a healthy replica has to wait too.
 func (k *supervisor) countStoppedTime(elapsed time.Duration) {
 	now := k.phase.Load()
 	hung := now.replica != nil && now.replica.watchForHang(elapsed)

@@ -28,8 +28,9 @@ const (
 	rebuildRetry = 500 * time.Millisecond
 	// The receiver is silent while it syncs the rows.
 	rebuildTimeout = 20 * time.Second
-	// A sender that knows of no leader goes on for this long, as it may be elected again.
-	comeback = 5 * time.Second
+	// A sender that knows of no leader keeps sending for this long, because it may be elected
+	// again.
+	reelectionGrace = 5 * time.Second
 )
 
 var (
@@ -37,8 +38,9 @@ var (
 	errOtherRebuilds   = errors.New("the node is busy with other rebuilds")
 )
 
-// beginRebuild is called under the replica's lock. Raft forgets a rebuild when it is elected
-// again, and asks for a second. That one only shares the outcome of the first.
+// beginRebuild starts to send the rows to a follower. It is called under the replica's lock. Raft
+// forgets a rebuild when this replica is elected again, and asks for a second. No second one is
+// started, and Raft is told the outcome of the first.
 func (r *replica) beginRebuild(url string, m *pb.Message) {
 	to := m.GetTo()
 	if r.rebuilding[to] {
@@ -74,7 +76,8 @@ func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) er
 	if err != nil {
 		return fmt.Errorf("sending rows: %w", err)
 	}
-	// What was committed is so in every term, and the follower hears only the present one.
+	// Send the snapshot in the current term, because the follower ignores older ones. That is safe,
+	// since what was committed stays committed in every term.
 	if leader, term := r.follows(); leader == r.id {
 		m.Term = &term
 	}
@@ -87,8 +90,9 @@ func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) er
 	return out.AwaitConfirmation()
 }
 
-// export sends the rows once they have reached an index, no faster than the node's limit. It
-// ends when another replica leads, which sends its own: the receiver takes one at a time.
+// export sends the rows once they have reached an index, no faster than the node's limit. It stops
+// if another replica becomes the leader, because that one will send its own rows, and the receiver
+// takes only one rebuild at a time.
 func (r *replica) export(ctx context.Context, index uint64, send func(page []byte) error) error {
 	r.retention.sending.Add(1)
 	defer func() {
@@ -109,7 +113,7 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 		for owed := len(page); ; owed -= limit.Burst() {
 			if id, _ := r.follows(); r.leadsIn() != 0 {
 				led = time.Now()
-			} else if id != 0 || time.Since(led) > comeback {
+			} else if id != 0 || time.Since(led) > reelectionGrace {
 				return errNotLeading
 			}
 			if err := limit.WaitN(ctx, min(owed, limit.Burst())); err != nil {
@@ -118,7 +122,8 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 			if owed <= limit.Burst() {
 				return send(page)
 			}
-			// A page may take longer than the receiver waits in silence.
+			// Send an empty page to keep the connection alive, because the wait for one page can
+			// exceed the receiver's timeout.
 			if err := send(nil); err != nil {
 				return err
 			}
@@ -128,7 +133,7 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 
 // serveRebuild takes a rebuild if the node has time and room for it.
 func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
-	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // no ID is 0
+	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // an error gives 0, which is not a valid ID
 	size, _ := strconv.ParseUint(req.FormValue("bytes"), 10, 64)
 	term, _ := strconv.ParseUint(req.FormValue("term"), 10, 64)
 	// A deposed leader's rows may be from before a forced start.
@@ -190,11 +195,11 @@ func (r *replica) install(in *wire.Receiver) error {
 	return in.Confirm()
 }
 
-// An intake decides which rebuilds a node takes. If it took all at once, they could fill
-// its disk and fail each other again and again.
+// An intake limits the rebuilds that a node accepts. If it accepted all at once, they could fill
+// its disk and make each other fail again and again.
 type intake struct {
 	mu    sync.Mutex
-	sizes map[*replica]uint64 // of those under way
+	sizes map[*replica]uint64 // the sizes of the rebuilds in progress
 }
 
 func (t *intake) admit(r *replica, size uint64) (done func(), err error) {

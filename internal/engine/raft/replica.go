@@ -32,24 +32,24 @@ type replica struct {
 
 	leader       atomic.Pointer[leadership]
 	leaderCommit atomic.Uint64
-	heardLeader  atomic.Bool   // since run last looked
+	heardLeader  atomic.Bool   // a leader has been heard since tend last checked
 	followers    sync.Map      // replica ID → *progress
-	installing   atomic.Int32  // rebuilds
-	rebuildFrom  atomic.Uint64 // the end of the log when the last one began, plus one
+	installing   atomic.Int32  // how many rebuilds are being installed
+	rebuildFrom  atomic.Uint64 // the end of the log when the last rebuild began, plus one
 	ready        atomic.Bool
 	leading      atomic.Pointer[shard]
 	resign       atomic.Uint64 // a term in which it was asked to step down
-	welcomed     atomic.Uint64 // the last replica that it let in; IDs only grow
+	welcomed     atomic.Uint64 // the last replica that it welcomed (see welcome); IDs only grow
 	elected      chan struct{} // wakes follow
 	nudged       chan struct{} // wakes run
 	committed    chan struct{} // wakes apply
 
-	audit     audit
-	retention retention
-	meter     meter
-	changes   leaderChanges
-	backlog   backlog
-	hang      hang
+	digestCheck digestCheck
+	retention   retention
+	meter       meter
+	changes     leaderChanges
+	backlog     backlog
+	hang        hang
 }
 
 func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
@@ -58,7 +58,7 @@ func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*re
 	}
 	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1), committed: make(chan struct{}, 1)}
 	r.retention.due = make(chan struct{}, 1)
-	if err := r.audit.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
+	if err := r.digestCheck.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
 		return nil, fmt.Errorf("reading which replicas differ: %w", err)
 	}
 	r.detector = newDetector(time.Now(), d.log.Status().Term)
@@ -100,7 +100,7 @@ func (r *replica) describe(status *cluster.Replica) {
 // run does the replica's slow work until it must stop, and stops it.
 func (r *replica) run(lead engine.Lead, since time.Time) error {
 	var workers sync.WaitGroup
-	// These may be halted with the rows, and are then left behind.
+	// The breaker may halt these goroutines if the rows fail. They are then left behind.
 	onRows := func(work func() error) {
 		workers.Go(func() {
 			if err := r.breaker.Do(work); err != nil {
@@ -160,14 +160,15 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 				return errRestart // through the gate
 			}
 		}
-		// The leader may have died before it said that a removal is committed, while the
-		// removed replica has heard and is gone. An election would still need its vote.
+		// The leader may have died before it told us that a removal is committed, while the removed
+		// replica has learnt of it and is gone. An election would then still need that replica's
+		// vote, so we take the commit from gossip.
 		if members := view.Members[r.k.shard]; now.Sub(heard) > 2*tick && r.log.Awaits(members) {
 			r.assumeCommitted(members)
 		}
 		r.k.dropAside()
-		r.audit.compare(view, r)
-		if err := r.audit.remember(); err != nil {
+		r.digestCheck.compare(view, r)
+		if err := r.digestCheck.remember(); err != nil {
 			r.k.log.Warn("cannot save which replicas differ", "error", err)
 		}
 		r.retention.catchingUp.Store(view.CatchingUp(r.k.shard))
@@ -176,9 +177,10 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 	}
 }
 
-// lags also goes by the leader's report, because a replica that needs a rebuild
-// is sent no entries, and so hears of no commits. And rows that a rebuild
-// brought are of no use without the log to go with them.
+// lags reports whether the replica is behind. It also uses the leader's gossip report, because a
+// replica that needs a rebuild is sent no entries, and so hears of no commits. It checks the log as
+// well as the rows, because rows from a rebuild are of no use until the log has caught up with
+// them.
 func (r *replica) lags(view cluster.View) bool {
 	leader, _ := view.Leader(r.k.shard)
 	committed := max(r.leaderCommit.Load(), view.Nodes[leader].Hosted[r.k.shard].Commit)

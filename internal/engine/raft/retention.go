@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// From the start of a rebuild until rebuildGrace after its replica has caught up,
-	// the log may grow to rebuildCheckpoints, so that it can go on from its rows.
+	// From the start of a rebuild until rebuildGrace after its replica has caught up, the leader's
+	// log may grow to rebuildCheckpoints checkpoints, so that the replica can continue from the
+	// rows that it was sent.
 	rebuildGrace       = time.Minute
 	rebuildCheckpoints = 128
 
-	// The rows are made durable after a checkpoint's worth of log. They are also made durable once in between half of flushEvery and all of it,
-	// which bounds the replay after a crash. Less than flushEntries and flushBytes is not worth that.
+	// The rows are made durable after a checkpoint's worth of log. They are also made durable after
+	// a random time between half of flushEvery and all of it, which bounds the replay after a
+	// crash. That is skipped if the log has grown by less than both flushEntries and flushBytes.
 	flushEvery   = 20 * time.Second
 	flushEntries = 500
 	flushBytes   = 1 << 20
@@ -27,13 +29,15 @@ type retention struct {
 	sending  atomic.Int32
 	lastSent atomic.Pointer[time.Time]
 
-	catchingUp atomic.Bool   // some replica of the shard is
+	catchingUp atomic.Bool   // some replica of the shard is catching up
 	due        chan struct{} // wakes keepLog
 
-	// The rest belongs to keepLog. The rows were last made durable at this index and size of the log.
+	// Only keepLog uses the remaining fields. The rows were last made durable at this index and
+	// size of the log.
 	flushedIndex, flushedBytes uint64
 	nextFlush                  time.Time
-	extra                      uint64 // bytes before the next, or a shard's replicas would all spill at once
+	// random extra bytes before the next flush, so that a shard's replicas do not all flush at once
+	extra uint64
 }
 
 func (t *retention) flushDue(now time.Time, applied, written uint64, checkpoint raftlog.Size) bool {
@@ -52,8 +56,9 @@ func (t *retention) noteFlush(now time.Time, applied, written uint64, checkpoint
 	t.extra = rand.N(checkpoint.Bytes / 4)
 }
 
-// rebuilding reports whether a rebuilt replica may still need the log. After a long
-// rebuild, catching up can take longer than the grace, so it renews that.
+// rebuilding reports whether a rebuilt replica may still need the log. After a long rebuild,
+// catching up can take longer than the grace, so it extends the grace while the replica is catching
+// up.
 func (t *retention) rebuilding(now time.Time, catchingUp bool) bool {
 	last := t.lastSent.Load()
 	if last == nil || now.Sub(*last) >= rebuildGrace {

@@ -63,7 +63,8 @@ func (e *Engine) measure(now time.Time, view cluster.View, last cluster.Speed) c
 			own = append(own, max(0, commits.Met()-quickest))
 		}
 	}
-	// What slows only one of its shards is not the node's fault.
+	// Take the least, because a delay that affects only one of the node's shards is not the node's
+	// fault.
 	var least time.Duration
 	if len(own) > 0 {
 		least = slices.Min(own)
@@ -71,7 +72,8 @@ func (e *Engine) measure(now time.Time, view cluster.View, last cluster.Speed) c
 	next := cluster.Speed{Own: time.Duration(delay.Average(last.Own).Next(least)), Acks: map[string]time.Duration{}, Stays: !e.opts.Config.ShedWhenSlow}
 	for url, rounds := range acks {
 		if view.Nodes[url].Live {
-			// A new leader begins with what the follower knows about itself.
+			// With no measurement of its own yet, a new leader starts from the delay that the
+			// follower reports.
 			average, found := last.Acks[url]
 			if !found {
 				average = view.Nodes[url].Speed.Delay

@@ -24,14 +24,14 @@ type supervisor struct {
 	shard ids.Shard
 	log   *slog.Logger
 	phase atomic.Pointer[phase]
-	force chan chan error // an operator's overrides, each with room for the answer
+	force chan chan error // an operator's forced starts, each as a buffered channel for the answer
 	// failure is why the replica last failed, until it is ready again or removed.
 	failure atomic.Pointer[error]
 	stopped atomic.Int64 // see cluster.Replica.Stopped
 
-	// The rest belongs to run.
-	id       uint64 // of the replica on disk, or 0
-	damage   error  // why that one must be rebuilt
+	// Only run uses the remaining fields.
+	id       uint64 // the ID of the replica on disk, or 0
+	damage   error  // why that replica must be rebuilt
 	failedAt time.Time
 	hasAside bool
 	served   time.Time // when it learned that the shard is past its founding, or zero
@@ -78,7 +78,8 @@ func (k *supervisor) status() (status cluster.Replica) {
 	now := k.phase.Load()
 	if now.disk != nil {
 		status = now.disk.status()
-		// A poll may count on this, so a replica that resumes must not have forgotten it.
+		// Record the version in the restart mark first. A poll may rely on it, so a replica that
+		// resumes must not have forgotten it.
 		if err := now.disk.mark.Hear(members.Rank()); err != nil {
 			heard = 0
 		}
@@ -135,15 +136,16 @@ func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
 	}
 }
 
-// A replica that keeps failing waits longer each time. Each pass through the gate
-// changes the shard's leader, and one that is always new would never replace it.
+// A replica that keeps failing waits longer each time. Each pass through the start gate changes the
+// shard's leader, and if that happened too often, no leader would last long enough to replace the
+// replica.
 const (
 	firstRetry   = 500 * time.Millisecond
 	longestRetry = 15 * time.Second
 )
 
-// awaitRetry also waits for disk space, since a failed run leaks its halted
-// goroutines. A removed replica goes on without, because dropping it frees some.
+// awaitRetry waits before the next run. It also waits for disk space, since each failed run leaks
+// its halted goroutines. A removed replica does not wait for space, because dropping it frees some.
 func (k *supervisor) awaitRetry(ctx context.Context, wait time.Duration) {
 	began := time.Now()
 	for ctx.Err() == nil && (time.Since(began) < wait || k.e.room.Load() == exhausted && !k.removed()) {
@@ -151,12 +153,12 @@ func (k *supervisor) awaitRetry(ctx context.Context, wait time.Duration) {
 	}
 }
 
-// blame decides whether a failure means damage. Opening checks the log, so any
-// failure but that of the rows gets one more try.
+// blame decides whether a failure means that the replica is damaged. Unreadable rows always do. Any
+// other failure gets one more try, since opening the replica again checks its log.
 func (k *supervisor) blame(err error) {
 	k.log.Error("the replica failed", "error", err.Error())
 	k.failure.Store(&err)
-	if passing(err) {
+	if transient(err) {
 		return
 	}
 	if errors.Is(err, rows.ErrUnreadable) || time.Since(k.failedAt) < time.Minute {
@@ -171,7 +173,7 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	k.enter(phase{state: cluster.Opening})
 	d, err := k.openDisk(k.id)
 	defer func() { k.close(d) }()
-	if passing(err) && !k.removed() {
+	if transient(err) && !k.removed() {
 		return err
 	} else if err != nil {
 		k.damage = err
@@ -209,8 +211,9 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
 	err = r.run(lead, since)
-	if err != nil && !errors.Is(err, errRestart) && !passing(err) {
-		// The cause may be a leader that remembers more than the log has, and the gate cures that.
+	if err != nil && !errors.Is(err, errRestart) && !transient(err) {
+		// Erase the restart mark. The cause may be a leader that remembers more acknowledgements
+		// than the log has, and passing the start gate in full cures that.
 		return errors.Join(err, d.mark.Erase())
 	}
 	return err
@@ -226,9 +229,9 @@ func (k *supervisor) close(d *disk) {
 	}
 }
 
-// setAside moves the replica's files out of the way. They are kept until the
-// shard has a leader, in case they turn out to be the last copy. Those that a
-// forced start gave up may well be that, and are left to the operator.
+// setAside moves the replica's files out of the way. They are kept until the shard has a leader, in
+// case they turn out to be the last copy. Files that a forced start gave up may well be the last
+// copy, so they stay until an operator deletes them.
 func (k *supervisor) setAside(last cluster.Position) error {
 	aside := k.dir(asideDir)
 	if last.Index > 0 && cluster.Forced(last.Term) < k.members().Forced {

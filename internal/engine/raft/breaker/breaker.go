@@ -1,10 +1,9 @@
 // Package breaker confines a failure to the replica that had it.
 //
-// Pebble answers a bad or full disk by ending the process, from goroutines of its
-// own, where nothing can recover. So the files and the logger that a replica hands
-// to it never return such an error. They blow the
-// replica's breaker and halt that one goroutine for good, so that it never acts on
-// what it failed to do.
+// Pebble reacts to a bad or full disk by ending the process, from goroutines of its own, where no
+// caller can recover. So the files and the logger that a replica hands to it never return such an
+// error. Instead they trip the replica's breaker and block that one goroutine for ever, so that it
+// never acts on what it failed to do.
 package breaker
 
 import (
@@ -26,7 +25,7 @@ type Breaker struct {
 	closed atomic.Bool
 }
 
-// New returns a breaker that is whole.
+// New returns a breaker that has not tripped.
 func New() *Breaker {
 	f := new(Breaker)
 	f.ctx, f.cancel = context.WithCancelCause(context.Background())
@@ -57,8 +56,8 @@ func (f *Breaker) Close() {
 	f.Trip(ErrClosed)
 }
 
-// Fence halts its caller if the breaker is closed. What is left of a failed
-// replica must pass it before it touches a file.
+// Fence blocks its caller for ever if the breaker is closed. The goroutines that a failed replica
+// has left behind must call it before they touch a file.
 func (f *Breaker) Fence() {
 	if f.closed.Load() {
 		select {}
@@ -89,8 +88,8 @@ func Get[T any](f *Breaker, work func() (T, error)) (T, error) {
 	return result, nil
 }
 
-// Finish is Do for cleaning up. Once the breaker has tripped, work may be stuck
-// behind a halted goroutine, so it gets only a moment more.
+// Finish is like Do, for cleanup work. Once the breaker has tripped, the work may be stuck behind a
+// halted goroutine, so Finish waits for only one more second.
 func (f *Breaker) Finish(work func() error) error {
 	done := f.start(work)
 	select {

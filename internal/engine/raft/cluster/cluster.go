@@ -80,8 +80,8 @@ func (m Members) At(url string) uint64 {
 	return 0
 }
 
-// FirstToStand returns the voter that tries first to take a silent leader's place, or 0.
-// The choice goes round with the shard's number, so that one node does not win every election.
+// FirstToStand returns the voter that tries first to take a silent leader's place, or 0. The choice
+// rotates with the shard's number, so that one node does not win every election.
 func (m Members) FirstToStand(shard ids.Shard, leader uint64) uint64 {
 	others := slices.DeleteFunc(sortedKeys(m.Voters), func(id uint64) bool { return id == leader })
 	if len(others) == 0 {
@@ -98,7 +98,7 @@ type State string
 
 // Only a running replica votes, acknowledges or answers.
 const (
-	Opening State = "opening" // it does not know yet what its disk holds
+	Opening State = "opening" // it is still finding out what its disk holds
 	Waiting State = "waiting" // at the start gate
 	Damaged State = "damaged" // at the start gate, and its data cannot be used
 	Running State = "running"
@@ -108,36 +108,40 @@ const (
 type Replica struct {
 	ID    uint64
 	State State
-	Why   string `json:",omitempty"` // it does not run
-	// Stopped is for how long it has not run while its shard had a leader, added up
-	// since it was last ready. It is 0 while it runs, unless its disk hangs.
+	Why   string `json:",omitempty"` // why it is not running
+	// Stopped is the total time for which it has not run while its shard had a leader, since it was
+	// last ready. It is 0 while it runs, unless its disk hangs.
 	Stopped time.Duration `json:",omitempty"`
 
 	Term    uint64
 	Log     Position
 	Commit  uint64 // the highest index that it knows to be committed
-	Version uint64 // of the last member list that it knows to be committed
-	// Promoting is the node that gets a vote if the rest of its log commits.
+	Version uint64 // the version of the last member list that it knows to be committed
+	// Promoting is the node that becomes a voter if the uncommitted part of this replica's log
+	// commits.
 	Promoting string `json:",omitempty"`
-	// Learner says that by its own log it has no vote, and so may not stand.
+	// Learner says that, according to its own log, it is not a voter, and so may not stand for
+	// election.
 	Learner bool `json:",omitempty"`
-	// Heard is the version of a list that its node knew before the rest of this
-	// was read. It has sent nothing since to a replica which that list removed.
+	// Heard is the version of the member list that its node knew before the other fields were read.
+	// Since then, it has sent nothing to any replica that this list removed.
 	Heard uint64
-	// BelowFloor says that its log has not reached the floor of its pass.
+	// BelowFloor says that its log has not yet reached the floor of its Pass.
 	BelowFloor bool `json:",omitempty"`
-	// Refill is its floor when it last started with a log that had been emptied and
-	// had not caught up since, or zero. Unlike BelowFloor, this outlasts a restart.
-	// It is beyond every log while the replica does not know how many writes it has lost.
+	// Refill is how far its log must get before the replica counts as a full copy again, or zero.
+	// It is the floor that the replica got when it last started with a log that had been emptied
+	// and had not caught up since. Unlike BelowFloor, it survives a restart. While the replica does
+	// not know how many writes it has lost, Refill is beyond every log.
 	Refill Position `json:",omitzero"`
-	// Marked says that it is at the gate, and that its mark shows it to have forgotten nothing.
+	// Marked says that it is at the start gate, and that its restart mark shows that it has
+	// forgotten nothing.
 	Marked bool `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
 	// WarmedUp says that it has led for long enough to have warmed up.
 	WarmedUp bool `json:"Settled,omitempty"`
-	// Tenured says that it has led for its Tenure.
+	// Tenured says that it has led for at least the time that the function Tenure gives.
 	Tenured bool `json:",omitempty"`
 	// Load is how many bytes a second the shard has lately committed.
 	Load   int `json:",omitempty"`
@@ -154,15 +158,16 @@ type Report struct {
 	URL              string
 	Zone             string  `json:",omitempty"`
 	Shards, Replicas int     // from its configuration
-	Full             bool    `json:",omitempty"` // its disk is
+	Full             bool    `json:",omitempty"` // its disk is nearly full
 	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
 	Fitness          Fitness `json:",omitzero"`
 	Speed            Speed   `json:",omitzero"`
-	Failing          bool    `json:",omitempty"` // one of its replicas was lately stopped for replace_after
+	Failing          bool    `json:",omitempty"` // one of its replicas recently stayed stopped for replace_after
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
-	// OutdatedMarks names the marks of other nodes that have since run without them.
+	// OutdatedMarks has the IDs of other nodes' restart marks that are out of date, because those
+	// nodes have since run without them.
 	OutdatedMarks []string `json:",omitempty"`
 }
 
@@ -172,7 +177,7 @@ type Node struct {
 	NodeState NodeState
 	Asked     time.Time     // when Report was asked for; zero if there is none
 	Live      bool          // it answered the last time that it was asked
-	Silent    time.Duration // how long it has failed to; 0 until it first fails
+	Silent    time.Duration // how long it has failed to answer; 0 until it first fails
 }
 
 // A View is one node's knowledge of the cluster, itself included.
@@ -217,9 +222,11 @@ func (v View) Leading() map[ids.Shard]string {
 	return leaders
 }
 
-// wantedReplicas also counts the last word of a node that may be back soon. In
-// a rolling raise, its restart would otherwise make every shard shed voters. It
-// is unsure if such a node has been silent ever since this one started.
+// wantedReplicas returns how many replicas each shard should have. It also counts the last report
+// of a silent node that may be back soon. Otherwise, while the setting is being raised one node at
+// a time, restarting the only node that has the new value would make every shard drop voters.
+// unsure is true if such a node has been silent ever since this one started, so that its setting is
+// unknown.
 func (v View) wantedReplicas(replaceAfter time.Duration) (replicas int, unsure bool) {
 	for _, node := range v.Nodes {
 		if node.Silent < replaceAfter {

@@ -160,7 +160,7 @@ func (f *fleet) wantEven(t *testing.T, what string, load loads) {
 	}
 }
 
-func (f *fleet) seat(leaders map[ids.Shard]string) loads {
+func (f *fleet) assign(leaders map[ids.Shard]string) loads {
 	load := loads{}
 	for shard, members := range f.Members {
 		f.set(shard, members)
@@ -250,9 +250,9 @@ func TestPlacement(t *testing.T) {
 			for _, shard := range sortedKeys(f.Members) {
 				elected[shard] = f.Members[shard].Voters[1+random.Uint64N(uint64(len(f.Members[shard].Voters)))]
 			}
-			f.seat(elected)
+			f.assign(elected)
 			balanced := f.Leaders()
-			f.wantEven(t, "leaders", f.seat(balanced))
+			f.wantEven(t, "leaders", f.assign(balanced))
 			if !maps.Equal(f.Leaders(), balanced) {
 				t.Error("balanced leaders would move again")
 			}

@@ -14,8 +14,8 @@ const (
 	Unimpaired Impairment = iota
 	// Slow is a node that callers wait for much longer than for the others.
 	Slow
-	// Throttled is a node that does the whole job, but had better leave it to
-	// another. Its disk is nearly full, or it is leaving the cluster.
+	// Throttled is a node that can do the whole job, but should leave it to another, because its
+	// disk is nearly full or it is leaving the cluster.
 	Throttled
 	// NoStore is a node that grants pins, but cannot seal or delete layers.
 	NoStore
@@ -33,10 +33,11 @@ type Fitness struct {
 	// and Recent is the most.
 	Lasting Impairment `json:",omitempty"`
 	Recent  Impairment `json:",omitempty"`
-	Why     string     `json:",omitempty"` // it is impaired now
+	Why     string     `json:",omitempty"` // why it is impaired now
 }
 
-// FitnessWindow must be longer than nodes can differ in when they notice a fault.
+// FitnessWindow must be longer than the largest difference between the times at which two nodes
+// notice the same fault.
 const FitnessWindow = 8 * time.Second
 
 // AtLeast adds an impairment that is known to last, and so counts at once.
@@ -72,7 +73,8 @@ func (h *FitnessHistory) Observe(now time.Time, impairment Impairment, why strin
 	return f
 }
 
-// Fitness returns what a node says of itself, together with its speed, its disk and its orders.
+// Fitness returns the fitness that a node reports, lowered if the node is slow, its disk is nearly
+// full, or it is leaving.
 func (v View) Fitness(url string) Fitness {
 	f := v.Nodes[url].Fitness
 	if speed := v.Nodes[url].Speed; speed.Slow && !speed.Stays {

@@ -11,29 +11,29 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A Pass lets a replica through the start gate. A disk cannot tell that it is
-// old, so a replica may have forgotten votes and acknowledgements. The pass
-// stands in for both.
+// A Pass lets a replica through the start gate. A replica cannot tell from its disk that the disk
+// is an old copy, so it may have forgotten votes that it cast and entries that it acknowledged.
+// Term makes up for the votes, and Floor for the acknowledgements.
 type Pass struct {
 	// Term is at least as high as any in which a forgotten vote can still
 	// count. The replica records a vote for itself in it.
 	Term uint64
-	// Floor is the end of a log that has every write that the replica may have
-	// acknowledged. It helps no candidate with less, not even itself.
+	// Floor is the end of a log that has every write that the replica may have acknowledged. The
+	// replica supports no candidate whose log is behind the floor, not even itself.
 	Floor Position
 }
 
 // ErrBlank means that no voter of a shard has a log.
 var ErrBlank = errors.New("no replica has a usable log")
 
-// Quorate reports whether a shard has a leader and enough running voters to
-// commit, and so to vouch for a replica that wants to start.
+// Quorate reports whether a shard has a leader and enough running voters to commit, and so to give
+// a quorum confirmation to a replica that wants to start.
 func (v View) Quorate(shard ids.Shard) bool {
 	leader, _ := v.Leader(shard)
 	return leader != "" && v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running })
 }
 
-// majority reports whether more than half of a shard's voters count.
+// majority reports whether counts returns true for more than half of a shard's voters.
 func (v View) majority(shard ids.Shard, counts func(Node, Replica) bool) bool {
 	voters := v.Members[shard].Voters
 	counted := 0
@@ -45,8 +45,9 @@ func (v View) majority(shard ids.Shard, counts func(Node, Replica) bool) bool {
 	return counted > len(voters)/2
 }
 
-// PollVoters returns a pass once every voter has said what it holds, or else why
-// to wait. Only what was asked for since the replica stopped counts.
+// PollVoters returns a pass once every voter has reported what its log holds, or else an error that
+// says what to wait for. Only reports that were requested after the time since, when the replica
+// had stopped, count.
 func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 	for _, url := range sortedKeys(v.Nodes) {
 		// Any node may know that our member list is outdated.
@@ -57,8 +58,8 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 	if absent := v.absent(shard, since); len(absent) > 0 {
 		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes", strings.Join(absent, " and "))
 	}
-	// A removed replica is not asked, but may still count a forgotten vote or
-	// acknowledgement. It must get no more of them.
+	// We do not poll removed replicas, but one may still be counting a vote or an acknowledgement
+	// that has been forgotten. So every voter must know of the removal, and send it no more.
 	members := v.Members[shard]
 	for _, id := range sortedKeys(members.Voters) {
 		if r := v.replica(shard, id, members.Voters[id]); r.ID != 0 && r.Heard != members.Version {
@@ -93,7 +94,7 @@ func (v View) absent(shard ids.Shard, since time.Time) []string {
 	})
 }
 
-// best returns the voter with the most advanced usable log, of those that are fit.
+// best returns the voter with the most advanced usable log, among those for which fit returns true.
 func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Replica) {
 	voters := v.Members[shard].Voters
 	for _, id := range sortedKeys(voters) {
@@ -137,15 +138,15 @@ func (v View) Bootstrapped(shard ids.Shard) bool {
 // An Override is a way to start a shard without waiting for all its voters.
 type Override struct {
 	Shard ids.Shard
-	// Survivor is the node with the best log in reach, which becomes the truth.
-	// It is empty if there is none.
+	// Survivor is the reachable node with the best log, which the shard then starts from. It is
+	// empty if there is none.
 	Survivor string
 	Log      Position
 	// Committed is the highest index known to have been committed. If it is
 	// beyond Log, the loss is certain.
 	Committed uint64
 	Drop      []string // the nodes whose replicas are given up
-	Term      uint64   // the first after the forced start
+	Term      uint64   // the first term after the forced start
 }
 
 // Override returns how a shard could be forced to start, unless it has a
@@ -163,7 +164,8 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	members := v.Members[shard]
 	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
 		for _, url := range list {
-			// Rows from beyond the survivor's log are of a history that ends here.
+			// Drop a replica that has committed beyond the survivor's log, because its rows belong
+			// to the history that is being abandoned.
 			if node := v.Nodes[url]; url != survivor && (!node.Live || node.Hosted[shard].Commit > best.Log.Index) {
 				o.Drop = append(o.Drop, url)
 			}

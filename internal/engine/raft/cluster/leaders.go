@@ -12,18 +12,19 @@ const (
 	// A shard with less Load than quietLoad, a few hundred references a second,
 	// counts as having that much. Nobody notices when its leader moves.
 	quietLoad = 64 << 10
-	// A busy node gives a shard only to one that will still have a margin-th less load.
+	// A busy node gives a shard only to a node whose load will then still be lower by a fraction of
+	// 1/margin.
 	margin = 6
 )
 
-// Leaders returns who should lead each shard that has a leader. It starts from
-// today's leaders and moves one only if it is unfit or to even out the load, so a
-// balanced cluster stays as it is. All the shards of an unfit node move at once.
+// Leaders returns who should lead each shard that has a leader. It starts from today's leaders and
+// moves one only if it is unfit or to even out the load, so a balanced cluster stays as it is. All
+// the shards of an unfit node move at once.
 //
-// A new leader has nothing cached. So while any shard is busy, a node takes part in
-// one move for balance at a time, and in none until all its leaders have settled.
+// A new leader has nothing cached. So while any shard is busy, a node takes part in one move for
+// balance at a time, and in none until all its leaders have warmed up.
 func (v View) Leaders() map[ids.Shard]string {
-	s := v.seating()
+	s := v.assignment()
 	for chain := s.relief(); len(chain) > 0; chain = s.relief() {
 		if s.busy {
 			// The rest of the chain waits until this move has made room for it.
@@ -40,23 +41,23 @@ func (v View) Leaders() map[ids.Shard]string {
 	return s.leader
 }
 
-// A seating is who leads what, and who else could.
-type seating struct {
+// An assignment records which node leads each shard, and which others could.
+type assignment struct {
 	weight map[ids.Shard]int
 	leader map[ids.Shard]string
 	fit    map[ids.Shard][]string
-	total  int  // of the weights
-	busy   bool // some shard is
+	total  int  // the sum of the weights
+	busy   bool // some shard has more load than quietLoad
 
-	led       map[string][]ids.Shard // the lightest first
+	led       map[string][]ids.Shard // the shards that each node leads, the lightest first
 	load      loads
 	speed     map[string]Speed
 	warmingUp map[string]bool
 }
 
-// seating has today's leaders, but for those that must go.
-func (v View) seating() seating {
-	s := seating{
+// assignment returns the present leaders, with those that must hand over already replaced.
+func (v View) assignment() assignment {
+	s := assignment{
 		weight: map[ids.Shard]int{}, leader: v.Leading(), fit: map[ids.Shard][]string{},
 		led: map[string][]ids.Shard{}, load: loads{}, speed: map[string]Speed{}, warmingUp: map[string]bool{},
 	}
@@ -71,7 +72,7 @@ func (v View) seating() seating {
 		s.total += s.weight[shard]
 		s.busy = s.busy || r.Load > quietLoad
 		s.warmingUp[url] = s.warmingUp[url] || !r.WarmedUp
-		s.seat(shard, url)
+		s.assign(shard, url)
 		if v.MustHandOver(shard, url) {
 			leaving = append(leaving, shard)
 		} else if !catchingUp[shard] {
@@ -81,7 +82,7 @@ func (v View) seating() seating {
 	if !s.busy {
 		clear(s.warmingUp)
 	}
-	// The heaviest has the first choice.
+	// The heaviest shard gets the first choice of node.
 	slices.SortFunc(leaving, func(a, b ids.Shard) int { return cmp.Or(cmp.Compare(s.weight[b], s.weight[a]), cmp.Compare(a, b)) })
 	for _, shard := range leaving {
 		transferTarget := slices.MinFunc(v.fitterThan(shard, s.leader[shard]), s.compareTransferTargets)
@@ -91,13 +92,13 @@ func (v View) seating() seating {
 	return s
 }
 
-func (s seating) compareShards(a, b ids.Shard) int {
+func (s assignment) compareShards(a, b ids.Shard) int {
 	return cmp.Or(cmp.Compare(s.weight[a], s.weight[b]), cmp.Compare(a, b))
 }
 
-// compareTransferTargets prefers the least loaded node. One on probation counts as carrying half
-// the mean load more, so that it is spared, but not at the price of overloading another.
-func (s seating) compareTransferTargets(a, b string) int {
+// compareTransferTargets prefers the least loaded node. A node on probation counts as having half
+// the mean load extra. So it is avoided, but not at the price of overloading another.
+func (s assignment) compareTransferTargets(a, b string) int {
 	burden := func(url string) int {
 		if s.speed[url].OnProbation {
 			return s.load[url] + s.total/len(s.speed)/2
@@ -107,7 +108,7 @@ func (s seating) compareTransferTargets(a, b string) int {
 	return cmp.Or(cmp.Compare(burden(a), burden(b)), cmp.Compare(a, b))
 }
 
-// CatchingUp reports whether a replica may be in a rebuild, which another leader
+// CatchingUp reports whether one of a shard's replicas may be in a rebuild, which a new leader
 // would have to begin again.
 func (v View) CatchingUp(shard ids.Shard) bool {
 	for url := range v.Nodes {
@@ -137,8 +138,8 @@ func (v View) lagsOn(url string, shard ids.Shard) bool {
 	return node.Live && r.State == Running && !r.Ready && v.Members[shard].At(url) == r.ID
 }
 
-// fittest returns the ready voters, but for one, that have lately been impaired the
-// least, and how much that is.
+// fittest returns the ready voters, other than except, that have recently been the least impaired.
+// It also returns how impaired they are.
 func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
 	for id, url := range v.Members[shard].Voters {
 		if url == except || v.Nodes[url].Stopping || !v.replica(shard, id, url).Ready {
@@ -196,23 +197,24 @@ type handover struct {
 	to    string
 }
 
-func (s seating) move(h handover) {
+func (s assignment) move(h handover) {
 	from := s.leader[h.shard]
 	s.load[from] -= s.weight[h.shard]
 	s.led[from] = slices.DeleteFunc(s.led[from], func(shard ids.Shard) bool { return shard == h.shard })
-	s.seat(h.shard, h.to)
+	s.assign(h.shard, h.to)
 }
 
-func (s seating) seat(shard ids.Shard, url string) {
+func (s assignment) assign(shard ids.Shard, url string) {
 	s.leader[shard] = url
 	s.load[url] += s.weight[shard]
 	at, _ := slices.BinarySearchFunc(s.led[url], shard, s.compareShards)
 	s.led[url] = slices.Insert(s.led[url], at, shard)
 }
 
-// movable leaves out a node's heaviest shard if that is hot: it would be the
-// slowest to recover from a move, and the others can make room for it.
-func (s seating) movable(url string) []ids.Shard {
+// movable returns the shards that a node could give away. It leaves out the node's heaviest shard
+// if that is hot, because it would be the slowest to recover from a move, and moving the others can
+// make room for it.
+func (s assignment) movable(url string) []ids.Shard {
 	led := s.led[url]
 	if n := len(led); n > 0 && 2*s.weight[led[n-1]]*len(s.leader) > 3*s.total {
 		return led[:n-1]
@@ -220,8 +222,8 @@ func (s seating) movable(url string) []ids.Shard {
 	return led
 }
 
-// relief returns handovers that help the busiest node that can be helped.
-func (s seating) relief() []handover {
+// relief returns handovers that reduce the load of the busiest node for which that is possible.
+func (s assignment) relief() []handover {
 	for _, busy := range slices.Backward(slices.SortedFunc(maps.Keys(s.load), s.load.compare)) {
 		if s.warmingUp[busy] {
 			continue
@@ -233,22 +235,23 @@ func (s seating) relief() []handover {
 	return nil
 }
 
-// mayRelieve reports whether a node may be given a shard to help a busier one. In a
-// quiet cluster any may, because that is how one on probation gets its share back.
-func (s seating) mayRelieve(url, busy string) bool {
+// mayRelieve reports whether a node may be given a shard to help a busier one. In a quiet cluster
+// any node may, which is how a node on probation gets its share back.
+func (s assignment) mayRelieve(url, busy string) bool {
 	return !s.busy || !s.warmingUp[url] && s.speed[url].mayRelieve(s.speed[busy])
 }
 
-// worthMoving reports whether evening out two nodes is worth a cold cache. In a busy
-// cluster it is only if callers wait for the one, or the other is nearly unused.
-func (s seating) worthMoving(from, to string) bool {
+// worthMoving reports whether evening out two nodes is worth a cold cache. In a busy cluster it is
+// worth it only if callers notice the delay of the giving node, or the receiving node is nearly
+// unused.
+func (s assignment) worthMoving(from, to string) bool {
 	return !s.busy || s.speed[from].Delay > noticeableDelay || 2*s.load[to]*len(s.speed) < s.total
 }
 
-// chain looks for the shortest chain of handovers that leaves every other node on it with
-// clearly less than the first has now. It returns the last handover first, so that a
-// node has made room before it is given more.
-func (s seating) chain(busy string) (chain []handover) {
+// chain looks for the shortest sequence of handovers that takes a shard from the busy node, and
+// leaves every other node involved with clearly less load than the busy one has now. It returns the
+// last handover first, so that a node has made room before it is given more.
+func (s assignment) chain(busy string) (chain []handover) {
 	limit := s.load[busy] - (s.load[busy]-quietLoad*len(s.led[busy]))/margin
 	via := map[string]ids.Shard{} // the shard that each node on a chain would take over
 	for queue := []string{busy}; len(queue) > 0; queue = queue[1:] {
@@ -279,7 +282,7 @@ func (s seating) chain(busy string) (chain []handover) {
 // over to, or "".
 func (v View) Successor(shard ids.Shard, leader string) string {
 	if fit, _ := v.fittest(shard, leader); len(fit) > 0 {
-		return slices.MinFunc(fit, v.seating().compareTransferTargets)
+		return slices.MinFunc(fit, v.assignment().compareTransferTargets)
 	}
 	var successor string
 	var best Position

@@ -96,7 +96,7 @@ func TestBusyLeadersComeToRest(t *testing.T) {
 			}
 			shards[i] += fmt.Sprint(":", int(10*random.ExpFloat64()))
 		}
-		peak := func() int { return slices.Max(slices.Collect(maps.Values(seated(shards...).seating().load))) }
+		peak := func() int { return slices.Max(slices.Collect(maps.Values(seated(shards...).assignment().load))) }
 		for moves, moved := 0, true; moved; moves++ {
 			before := peak()
 			moved = false

@@ -15,14 +15,15 @@ type NodeState string
 const (
 	InService NodeState = ""
 	Draining  NodeState = "draining" // it gives up its replicas, and takes no more
-	Removed   NodeState = "removed"  // likewise, and it is forgotten once it is silent
+	Removed   NodeState = "removed"  // as for Draining, and it is forgotten once it is silent
 )
 
 // ErrRefused wraps the reason why an order is not taken.
 var ErrRefused = errors.New("the order is refused")
 
-// An Order gives a node its node state. Orders spread by gossip. They only steer
-// placement, so one that is late or lost costs moves and never a write.
+// An Order is an operator's instruction that sets a node's state. Orders spread by gossip. They
+// only affect placement, so an order that is late or lost causes extra moves but never loses a
+// write.
 type Order struct {
 	NodeState NodeState `json:"Duty,omitempty"`
 	Serial    int64
@@ -45,7 +46,7 @@ func (v View) ShardsOn(url string) (shards []ids.Shard) {
 	return shards
 }
 
-// MayLeave returns why a node's replicas would have nowhere to go, or nil.
+// MayLeave returns an error if a node's replicas would have nowhere to go.
 func (v View) MayLeave(url string) error {
 	_, replicas := v.Wanted()
 	staying := 0

@@ -32,10 +32,11 @@ type Change struct {
 // it gets its share of them.
 const bootstrapConfigTimeout = 10 * time.Second
 
-// fewestVoters is how many must be left for a voter to go with no replacement.
+// fewestVoters is how many voters must remain for one to be removed without a replacement.
 const fewestVoters = 3
 
-// loads has what each node carries: its replicas, or the weight of those that lead.
+// loads has the load of each node. That is either its number of replicas, or the total weight of
+// the shards that it leads.
 type loads map[string]int
 
 func (v View) loads() loads {
@@ -56,8 +57,8 @@ func (l loads) compare(a, b string) int { return cmp.Or(cmp.Compare(l[a], l[b]),
 // willing reports whether a node may be given more to do.
 func (v View) willing(url string) bool { return !v.Nodes[url].Full && !v.leaving(url) }
 
-// crowd counts those of some nodes that are in the same zone as url. A node
-// with no zone is in one of its own.
+// crowd counts the nodes in among that are in the same zone as url. A node with no zone counts as
+// being in a zone of its own.
 func (v View) crowd(url string, among []string) (n int) {
 	for _, other := range among {
 		if zone := v.Nodes[url].Zone; other == url || zone != "" && v.Nodes[other].Zone == zone {
@@ -67,15 +68,16 @@ func (v View) crowd(url string, among []string) (n int) {
 	return n
 }
 
-// compareHomes ranks two nodes as places for a replica among others: the emptier
-// zone first, and then the lighter load.
+// compareHomes ranks two nodes as places for a replica, given the nodes that have the shard's other
+// replicas. It prefers the zone with fewer of those, and then the lighter load.
 func (v View) compareHomes(a, b string, among []string, l loads) int {
 	return cmp.Or(cmp.Compare(v.crowd(a, among), v.crowd(b, among)), cmp.Compare(l[a], l[b]))
 }
 
-// bestHome chooses a node for a replica beside others. A tie goes to the one with
-// the fewest shards in common. Fixed groups of three would leave all the work of
-// a dead node to two (journal/slow-machines.md).
+// bestHome chooses the spare node that should get a replica, given the nodes that have the others.
+// A tie goes to the node that has the fewest shards in common with those. Otherwise nodes would
+// form fixed groups of three, and all the work of a dead node would fall on two others
+// (journal/slow-machines.md).
 func (v View) bestHome(spares, others []string, l loads) string {
 	shared := map[string]int{}
 	for _, members := range v.Members {
@@ -155,7 +157,8 @@ func (p planner) down(shard ids.Shard, url string) time.Duration {
 	return max(p.Nodes[url].Silent, p.replica(shard, p.Members[shard].At(url), url).Stopped)
 }
 
-// gone does not wait for a node that is to leave anyway.
+// gone reports whether a node's replica has been down for long enough to replace it. It does not
+// wait at all for a node that is leaving anyway.
 func (p planner) gone(shard ids.Shard, url string) bool {
 	down := p.down(shard, url)
 	return down >= p.replaceAfter || down > 0 && p.leaving(url)
@@ -180,10 +183,9 @@ func (p planner) surplus(voters []string) string {
 	})
 }
 
-// bestMove begins the move that does most to spread a shard over zones, or else
-// closes the widest gap between two nodes' loads. It foresees which voter
-// shrink will then remove, so that no move is undone, and would rather that
-// this were not a leader.
+// bestMove returns the first step of the move that does most to spread a shard over zones, or else
+// that closes the widest gap between two nodes' loads. It predicts which voter shrink will then
+// remove, so that no move is undone, and prefers a move that does not remove a leader.
 func (p planner) bestMove() (move map[ids.Shard]Change) {
 	best := []int{0, 1, 1}
 	least := math.MaxInt
@@ -205,7 +207,8 @@ func (p planner) bestMove() (move map[ids.Shard]Change) {
 				gain[2] = 0
 			}
 			if slices.Compare(gain, best) > 0 {
-				best, move = gain, map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
+				best = gain
+				move = map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
 			}
 		}
 	}
@@ -224,17 +227,19 @@ func (p planner) wellPlaced(members Members, least int) bool {
 func (p planner) repair(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
 	working := slices.DeleteFunc(slices.Collect(maps.Values(members.Voters)), func(url string) bool { return p.gone(shard, url) })
-	// An odd number of voters may be what that node asked for; an even one cannot.
+	// If we are unsure, an odd number of voters may be what the silent node is configured with, so
+	// keep it. An even number never is.
 	tooMany := len(members.Voters) > p.replicas && (!p.unsure || len(members.Voters)%2 == 0)
-	// A lost voter only raises the majority, so it goes as soon as three others
-	// are left, even with no spare to take its place.
+	// A lost voter only makes the majority harder to reach, so it is removed as soon as three
+	// others are left, even if there is no spare to take its place.
 	if tooMany || len(working) >= fewestVoters && len(working) < len(members.Voters) {
 		return p.shrink(shard)
 	}
 	for _, id := range sortedKeys(members.Learners) {
 		_, term := p.Leader(shard)
 		url := members.Learners[id]
-		// It may have kept up with an earlier leader, and need a rebuild from this one.
+		// Check the term too. The learner may have kept up with an earlier leader, and need a
+		// rebuild from this one.
 		if r := p.replica(shard, id, url); r.Ready && r.Log.Term >= term && r.Version == members.Version && !p.leaving(url) {
 			return Change{Promote, id, url}, true
 		} else if p.gone(shard, url) || !p.willing(url) {

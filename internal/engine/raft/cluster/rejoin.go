@@ -36,9 +36,8 @@ func (v View) Rejoined(url string) error {
 	return nil
 }
 
-// inOutage reports whether a shard has no leader while one of its voters has long
-// been silent, and some other shard does have one. If none has, it may be the
-// viewer that is cut off.
+// inOutage reports whether a shard has no leader while one of its voters has long been silent, and
+// some other shard does have one. If no shard has one, it may be this node that is cut off.
 func (v View) inOutage(shard ids.Shard) bool {
 	if leader, _ := v.Leader(shard); leader != "" {
 		return false

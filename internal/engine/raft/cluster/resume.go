@@ -9,8 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// resumeTimeout is how long a replica that resumes waits for nodes that neither
-// answer nor refuse. After that they count as out of reach.
+// resumeTimeout is how long a replica that resumes waits for nodes that neither answer nor refuse.
+// After that they count as unreachable.
 const resumeTimeout = 500 * time.Millisecond
 
 // These are two of the reasons why a replica cannot resume.
@@ -22,20 +22,21 @@ var (
 // Memory is what a running replica knows and its log does not. Its mark keeps this
 // across a restart of the process.
 type Memory struct {
-	Floor Position // of its pass
+	Floor Position // the floor of its pass
 	Heard Position // the Rank of the latest member list that its node has reported
 }
 
 // Rank orders member lists.
 func (m Members) Rank() Position { return Position{m.Forced, m.Version} }
 
-// Resume returns a pass for a replica whose mark shows that it has forgotten nothing,
-// or else why to wait. To Raft, such a replica has only been slow, so it needs neither
-// every voter's answer nor a change of leader. url is its node, and marks the ID of that
-// node's marks. Only what was asked for since the replica stopped counts.
+// Resume returns a pass for a replica whose restart mark shows that it has forgotten nothing, or
+// else an error that says what to wait for. To Raft, such a replica has only been slow, so it needs
+// neither every voter's answer nor a change of leader. url is its node, and marks is the ID of that
+// node's marks. Only reports that were requested after the time since, when the replica had
+// stopped, count.
 //
-// It is still a cold start if no majority runs, because a copy of the disks may have
-// taken over the bucket meanwhile.
+// It is still a cold start if no majority is running, because a copy of the disks may have taken
+// over the bucket meanwhile.
 func (v View) Resume(shard ids.Shard, url, marks string, memory Memory, since time.Time) (Pass, error) {
 	self := v.Nodes[url]
 	answered := func(n Node) bool { return n.Live && !n.Asked.Before(since) }
@@ -56,12 +57,14 @@ func (v View) Resume(shard ids.Shard, url, marks string, memory Memory, since ti
 	if Forced(self.Hosted[shard].Log.Term) < members.Forced {
 		return Pass{}, errors.New("the shard has been forced to start")
 	}
-	// Between them, these have every commit, and so the last count of cold starts.
+	// A majority of intact voters together has every commit, and so knows the latest count of cold
+	// starts.
 	intact := func(n Node, r Replica) bool { return answered(n) && (r.Marked || r.State == Running && !r.BelowFloor) }
 	if !v.majority(shard, intact) {
 		return Pass{}, errors.New("too few voters have kept their memory")
 	}
-	// If it joins others that have counted a cold start, no majority may go on without that count.
+	// If other replicas have already counted a cold start, adopt their count, so that no majority
+	// can go on without it.
 	pass := Pass{Term: ColdStarts(v.highestTerm(shard)) << coldStartShift, Floor: memory.Floor}
 	if !v.majority(shard, func(n Node, r Replica) bool { return intact(n, r) && r.State == Running }) {
 		pass.Term = max(pass.Term, v.ColdStartTerm(shard))

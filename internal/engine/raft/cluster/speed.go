@@ -5,30 +5,32 @@ import (
 	"time"
 )
 
-// This file decides which nodes are slow. A node that leads nothing is measured all
-// the same, by how late it acknowledges what its leaders send. So it is not given
-// a shard to find out whether it has recovered (journal/slow-machines.md).
+// This file decides which nodes are slow. A node that leads nothing is measured all the same, by
+// how late it acknowledges what its leaders send. So we can tell whether it has recovered without
+// giving it a shard (journal/slow-machines.md).
 const (
 	// Callers begin to notice a leader with this delay.
 	noticeableDelay = 5 * time.Millisecond
-	// A node is slow if its delay is over slowDelay, and slowFactor times the typical one.
+	// A node is slow if its delay is over slowDelay, and also over slowFactor times the typical
+	// delay.
 	slowDelay  = 10 * time.Millisecond
 	slowFactor = 3
-	// If even the typical delay is over slowDelay, the cluster may be overloaded, and
-	// moving shards would make that worse. It then takes strictFactor.
+	// If even the typical delay is over slowDelay, the cluster may be overloaded, and moving shards
+	// would make that worse. Then strictFactor applies instead of slowFactor.
 	strictFactor = 10
-	// A node that is less than half over its limit must stay there for this long.
+	// A node whose delay is less than 1.5 times its limit counts as slow only after this long.
 	mildTimeout = 2 * time.Second
-	// A node is overloaded rather than slow, for up to longestExcuse, if its share of
-	// the load is overload times what it was in the last shareMemory observations.
+	// A late node counts as overloaded rather than slow if its share of the load is more than
+	// overload times its average over about the last shareMemory observations. That lasts for at
+	// most longestExcuse.
 	overload      = 1.15
 	shareMemory   = 20
 	longestExcuse = time.Minute
-	// A node may be slow only while it leads. So one that was slow as a leader is on
-	// probation afterwards, and for twice as long whenever that happens again.
+	// Some nodes are slow only while they lead. So a node that was slow as a leader is on probation
+	// afterwards, and for twice as long whenever that happens again.
 	firstProbation   = 30 * time.Second
 	longestProbation = 16 * time.Minute
-	// No slow leader keeps a shard for longer than this because of its Tenure.
+	// longestTenure is the most that the function Tenure returns.
 	longestTenure = 20 * time.Second
 )
 
@@ -39,7 +41,7 @@ const IdleLoad = 4 << 10
 type Speed struct {
 	// Acks is how late each node acknowledges the entries that this one sends it.
 	Acks map[string]time.Duration `json:",omitempty"`
-	// Own is how much longer its commits take than its quickest follower does.
+	// Own is how much longer its commits take than its quickest follower takes to acknowledge them.
 	Own time.Duration `json:",omitempty"`
 
 	// Delay is what the node adds to a commit, by Own or by the others' Acks.
@@ -57,7 +59,7 @@ type SpeedHistory struct {
 	probation time.Duration
 	until     time.Time
 
-	share        float64 // of the load, that the node has lately carried without being late
+	share        float64 // its average share of the load, while it was not late
 	lateSince    time.Time
 	doubtedSince time.Time // when it became late with no overload to explain that
 }
@@ -80,7 +82,8 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		h.lateSince = now
 		h.share += (share - h.share) / shareMemory
 	}
-	// Balance can take nothing from a node that has only one shard.
+	// Overload is no excuse for a node with only one shard, because balancing cannot take any of
+	// its load away.
 	excused := h.overloaded(now, share) && v.leadsInUse(self) > 1
 	if excused || !late {
 		h.doubtedSince = now
@@ -107,9 +110,9 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	return measured
 }
 
-// overloaded reports whether the node has been given more work than it was carrying.
-// If that makes it late, balance takes the excess away. If it gave up all its shards,
-// it would overload its transfer targets, and they theirs.
+// overloaded reports whether the node has been given more work than it was carrying. If that makes
+// it late, balancing takes only the excess away. If it counted as slow and gave up all its shards,
+// it would overload the nodes that took them, and so on in a cascade.
 func (h *SpeedHistory) overloaded(now time.Time, share float64) bool {
 	return share > max(h.share, 1)*overload && now.Sub(h.lateSince) < longestExcuse
 }
@@ -134,8 +137,8 @@ func (v View) share(url string) float64 {
 	return float64(own*nodes) / float64(max(total, 1))
 }
 
-// ackDelay is how late a node acknowledges. A slow leader finds all its followers
-// late, so this goes by the middle one of those that have measured it.
+// ackDelay is how late a node acknowledges. A slow leader finds all its followers late, so this
+// takes the median over the leaders that have measured it.
 func (v View) ackDelay(url string) time.Duration {
 	var delays []time.Duration
 	for _, node := range v.Nodes {
@@ -146,7 +149,7 @@ func (v View) ackDelay(url string) time.Duration {
 	return lowerMedian(delays)
 }
 
-// typicalDelay is that of the other nodes that have one.
+// typicalDelay returns the median delay of the other nodes that have been measured.
 func (v View) typicalDelay(except string) time.Duration {
 	var delays []time.Duration
 	for url, node := range v.Nodes {
@@ -175,8 +178,8 @@ func (v View) leadsInUse(url string) (count int) {
 	return count
 }
 
-// outpaces reports whether a node has room for the work of one that callers wait for.
-// A node that is short of room acknowledges late.
+// outpaces reports whether a node is clearly faster than another whose delay callers notice. We
+// take that to mean that it has spare capacity, since a node with none acknowledges late.
 func (s Speed) outpaces(other Speed) bool {
 	return other.Delay > noticeableDelay && 2*s.Delay < other.Delay
 }
@@ -186,9 +189,9 @@ func (s Speed) mayRelieve(other Speed) bool {
 	return s.outpaces(other) || !s.OnProbation && s.Delay <= max(other.Delay, noticeableDelay)
 }
 
-// Tenure is how long a leader keeps a shard although it is slow, if the shard has had
-// this many leaders in the last TenureWindow. A shard that makes any node slow would
-// otherwise go round and round, and find a cold cache each time.
+// Tenure returns how long a slow leader keeps a shard before it hands over, given how many leaders
+// the shard has had in the last TenureWindow. Without it, a shard that makes any node slow would
+// keep moving from node to node, and find a cold cache each time.
 func Tenure(leaders int) time.Duration {
 	return min(time.Duration((leaders-1)*(leaders-1))*2*time.Second, longestTenure)
 }

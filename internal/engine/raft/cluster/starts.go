@@ -6,19 +6,20 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Cold reports whether a replica that musters now is part of a cold start. One
-// that runs below its floor does not count as running: it may have forgotten a
-// write whose only other copy is on a disk that has just been swapped.
+// Cold reports whether a replica that polls the voters now is part of a cold start. A replica that
+// runs below its floor does not count as running, because it may have forgotten a write whose only
+// other copy is on a disk that has just been swapped.
 func (v View) Cold(shard ids.Shard) bool {
 	return !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running && !r.BelowFloor })
 }
 
-// LogsLost reports whether the voters that have a usable log are no majority, so
-// that a write may be on none of them. Half are too few, because the list may have
-// been one longer or shorter for that write. It is also true during a founding.
+// LogsLost reports whether the voters that have a usable log are not a majority, so that a
+// committed write may be on none of them. Exactly half is too few, because the member list may have
+// been one longer or shorter when that write was made. It is also true while a shard is being
+// founded.
 //
-// A log that is being refilled counts only while a log that reaches its floor is
-// left, since that one has all that the lost disk had acknowledged.
+// A log that is being refilled counts as usable only while some other log reaches its floor, since
+// that log has all that the lost disk had acknowledged.
 func (v View) LogsLost(shard ids.Shard) bool {
 	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	return !v.majority(shard, func(_ Node, r Replica) bool {
@@ -29,21 +30,21 @@ func (v View) LogsLost(shard ids.Shard) bool {
 	})
 }
 
-// Committed reports whether a shard is known to have committed more than the
-// entries that found it.
+// Committed reports whether a shard is known to have committed more than the entries with which it
+// was founded.
 func (v View) Committed(shard ids.Shard) bool {
 	members := v.Members[shard]
 	return members.Forced > 0 || v.committed(shard) > uint64(len(members.Voters))
 }
 
-// ColdStartTerm returns the lowest term whose count of cold starts is in no log.
-// It goes by the logs and not by the replicas' terms, so that all who poll for
-// one start count it once.
+// ColdStartTerm returns the lowest term whose count of cold starts is higher than in any log. It
+// uses the logs' terms and not the replicas' current terms, so that replicas which poll for the
+// same start all count it only once.
 func (v View) ColdStartTerm(shard ids.Shard) uint64 {
 	return raise(v.lastLogTerm(shard), coldStartShift)
 }
 
-// EraTerm returns the lowest term whose era is in no log.
+// EraTerm returns the lowest term whose era is higher than in any log.
 func (v View) EraTerm(shard ids.Shard) uint64 { return raise(v.lastLogTerm(shard), eraShift) }
 
 func (v View) lastLogTerm(shard ids.Shard) (term uint64) {

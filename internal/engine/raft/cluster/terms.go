@@ -1,24 +1,24 @@
 package cluster
 
-// A Raft term is four counters, so that a start which is unlike the others is
-// known, durably, to every replica that can lead after it. From the highest bits
-// to the lowest, they count:
+// We divide a Raft term into four counters. That way Raft itself makes an unusual start known,
+// durably, to every replica that can lead after it. From the highest bits to the lowest, they
+// count:
 //
 //	14 bits  forced starts
 //	 8 bits  starts after a majority of the voters had lost their logs
 //	20 bits  cold starts
 //	22 bits  elections
 //
-// Raising one counter resets those below it. An overflow raises the next one,
-// which only makes the shard more careful than it need be.
+// Raising one counter resets those below it. An overflow raises the next one, which only makes the
+// shard more careful than it need be.
 const (
 	forcedShift    = 50
 	eraShift       = 42
 	coldStartShift = 22
 )
 
-// Forced returns how many forced starts came before a term. Whatever follows one
-// outranks all that the absent replicas can have done.
+// Forced returns how many forced starts came before a term. This counter has the highest bits, so a
+// term after a forced start outranks any that the absent replicas can have reached.
 func Forced(term uint64) uint64 { return term >> forcedShift }
 
 // Era returns a number that rises with each start that may have lost commits,

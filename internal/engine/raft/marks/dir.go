@@ -1,8 +1,7 @@
-// Package marks keeps, for each replica, a note of how far its log has got. The
-// notes are files on a tmpfs, so they outlive the process but not the boot, and no
-// backup or snapshot of a disk can bring back an old one. A replica whose log agrees
-// with its mark has forgotten nothing, and need not wait at the start gate
-// (journal/restart-marks.md).
+// Package marks keeps restart marks. A replica's mark is a note of how far its log has got. The
+// notes are files on a tmpfs, so they outlive the process but not the boot, and no backup or
+// snapshot of a disk can bring back an old one. A replica whose log agrees with its mark has
+// forgotten nothing, and need not wait at the start gate (journal/restart-marks.md).
 //
 // Deleting any of these files while the node is stopped is always safe.
 package marks
@@ -96,7 +95,7 @@ func checkVolatile(base string) error {
 }
 
 func (d *Dir) prepare(data string) error {
-	// Anybody may create a directory in /dev/shm.
+	// Check the owner, because anybody may create a directory in /dev/shm.
 	info, err := os.Lstat(d.path)
 	if err != nil {
 		return err
@@ -120,7 +119,8 @@ func (d *Dir) prepare(data string) error {
 	return err
 }
 
-// startAfresh drops the marks too, because they count only under the ID that they were made with.
+// startAfresh gives the directory a new ID. It also removes the marks, because they are valid only
+// under the ID that they were made with.
 func (d *Dir) startAfresh() error {
 	old, _ := filepath.Glob(filepath.Join(d.path, "shard-*")) // the pattern is well formed
 	for _, path := range old {
@@ -195,12 +195,12 @@ func (d *Dir) Meet(url, id string) {
 	}
 	d.peers[url] = ids
 	if d.path != "" {
-		_ = dirs.WriteFile(file, []byte(strings.Join(ids, "\n"))) // this run still knows
+		_ = dirs.WriteFile(file, []byte(strings.Join(ids, "\n"))) // if this fails, this run still has the IDs in memory
 	}
 }
 
-// Outdated returns the IDs under which a peer calls again, after it has used another.
-// That node has run somewhere else in between, and its marks do not cover that run.
+// Outdated returns each ID under which a peer calls again after it has used another one. That node
+// has run somewhere else in between, and its marks do not cover that run.
 func (d *Dir) Outdated() (outdated []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

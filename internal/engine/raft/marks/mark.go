@@ -18,7 +18,7 @@ import (
 type State struct {
 	Term, Vote uint64
 	End        cluster.Position
-	Version    uint64 // of the last member list that it knows to be committed
+	Version    uint64 // the version of the last member list that it knows to be committed
 }
 
 // A record is the content of a mark's file. It is written with one call, within one
@@ -65,8 +65,8 @@ func (d *Dir) Mark(shard ids.Shard, replica uint64) (*Mark, error) {
 	return m, err
 }
 
-// wasCopied reports whether a file was put back by a tool that keeps times, as tar and
-// rsync do. A write sets both of these times to one value, and a tool can set only one.
+// wasCopied reports whether a file was put back by a tool that keeps times, as tar and rsync do. A
+// write sets mtime and ctime to the same value, but a tool can restore only mtime.
 func wasCopied(file *os.File) (bool, error) {
 	var stat syscall.Stat_t
 	err := syscall.Fstat(int(file.Fd()), &stat)
@@ -127,7 +127,8 @@ func (m *Mark) Erase() error {
 	return m.write(record{})
 }
 
-// write fails only if an outdated mark is left behind. Having none is safe.
+// write replaces the mark. If it cannot, it erases the mark, which is always safe. It fails only if
+// an outdated mark is left behind.
 func (m *Mark) write(next record) error {
 	if m.file == nil || next == m.record {
 		return nil

@@ -13,9 +13,9 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// A roll follows the member list through a log. A change takes effect when it is
-// known to be committed.
-type roll struct {
+// A memberHistory follows the member list through a log. A change takes effect when it is known to
+// be committed.
+type memberHistory struct {
 	members cluster.Members
 	pending []change // not known to be committed
 	added   change   // the last committed one that added a learner
@@ -24,7 +24,8 @@ type roll struct {
 // A request is what a log entry says about a change of members.
 type request struct {
 	cluster.Change
-	// Version is that of the list which it changes. It is void for any other, unless it is Unconditional.
+	// Version is the version of the list that it changes. Applied to any other list, it has no
+	// effect, unless it is Unconditional.
 	Version       uint64
 	Unconditional bool `json:",omitempty"`
 }
@@ -39,16 +40,17 @@ func ChangeEntry(version uint64, c cluster.Change) *pb.Entry {
 	return request{Change: c, Version: version}.entry()
 }
 
-// entry has the type by which Raft allows only one change at a time. Raft does not look
-// further into it, and is told of the outcome by its caller.
+// entry encodes the request as an entry of type ConfChange, so that Raft allows only one change at
+// a time. Raft does not interpret the content. The caller tells it the outcome with
+// ApplyConfChange.
 func (r request) entry() *pb.Entry {
-	text, _ := json.Marshal(r)                              // it has only numbers and strings
-	data, _ := proto.Marshal(&pb.ConfChange{Context: text}) // and this has only bytes
+	text, _ := json.Marshal(r)                              // this cannot fail for these field types
+	data, _ := proto.Marshal(&pb.ConfChange{Context: text}) // nor can this
 	return &pb.Entry{Type: pb.EntryConfChange.Enum(), Data: data}
 }
 
 // append takes note of entries, which replace any from their index on.
-func (r *roll) append(entries []*pb.Entry) error {
+func (r *memberHistory) append(entries []*pb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -71,7 +73,7 @@ func (r *roll) append(entries []*pb.Entry) error {
 	return nil
 }
 
-func (r *roll) commit(index uint64) {
+func (r *memberHistory) commit(index uint64) {
 	for len(r.pending) > 0 && r.pending[0].index <= index {
 		c := r.pending[0]
 		r.members = c.apply(r.members)
@@ -82,7 +84,7 @@ func (r *roll) commit(index uint64) {
 	}
 }
 
-func (r *roll) promoting() string {
+func (r *memberHistory) promoting() string {
 	for _, c := range r.pending {
 		if c.Action == cluster.Promote {
 			return c.URL
@@ -91,7 +93,8 @@ func (r *roll) promoting() string {
 	return ""
 }
 
-// apply returns the next list. A change that was meant for another is void.
+// apply returns the list after the change. A change that was meant for another version has no
+// effect.
 func (c change) apply(old cluster.Members) cluster.Members {
 	if !c.Unconditional && c.Version != old.Version {
 		return old
@@ -115,7 +118,7 @@ func (c change) apply(old cluster.Members) cluster.Members {
 func (l *Log) Awaits(members cluster.Members) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.roll.pending, func(c change) bool { return c.index == members.Version && c.term == members.Term })
+	return slices.ContainsFunc(l.memberHistory.pending, func(c change) bool { return c.index == members.Version && c.term == members.Term })
 }
 
 // AddedIn returns the last learner to be added, if the leader of this term
@@ -123,14 +126,14 @@ func (l *Log) Awaits(members cluster.Members) bool {
 func (l *Log) AddedIn(term uint64) (id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.roll.added.term != term {
+	if l.memberHistory.added.term != term {
 		return 0
 	}
-	return l.roll.added.ID
+	return l.memberHistory.added.ID
 }
 
-// decree returns an entry that changes the list whatever its version.
-func decree(term, index uint64, c cluster.Change) *pb.Entry {
+// unconditionalChange returns an entry that changes the list whatever its version.
+func unconditionalChange(term, index uint64, c cluster.Change) *pb.Entry {
 	entry := request{Change: c, Unconditional: true}.entry()
 	entry.Term = &term
 	entry.Index = &index
@@ -142,7 +145,7 @@ func decree(term, index uint64, c cluster.Change) *pb.Entry {
 func (l *Log) Found(bootstrapConfig cluster.Members) error {
 	var entries []*pb.Entry
 	for id := uint64(1); id <= uint64(len(bootstrapConfig.Voters)); id++ {
-		entries = append(entries, decree(1, id, cluster.Change{Action: cluster.Promote, ID: id, URL: bootstrapConfig.Voters[id]}))
+		entries = append(entries, unconditionalChange(1, id, cluster.Change{Action: cluster.Promote, ID: id, URL: bootstrapConfig.Voters[id]}))
 	}
 	return l.saveOwn(State{Term: max(l.Status().Term, 1), Commit: uint64(len(entries))}, entries)
 }
@@ -151,7 +154,7 @@ func (l *Log) Found(bootstrapConfig cluster.Members) error {
 // the replicas in keep are left. The rows are at the index applied.
 func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	l.mu.Lock()
-	latest := l.roll
+	latest := l.memberHistory
 	end := l.recent.end()
 	var r record
 	if applied > l.state.Commit {
@@ -168,7 +171,7 @@ func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 		for id, url := range list {
 			if keep.At(url) != id {
 				last++
-				r.entries = append(r.entries, decree(term, last, cluster.Change{Action: cluster.Remove, ID: id}))
+				r.entries = append(r.entries, unconditionalChange(term, last, cluster.Change{Action: cluster.Remove, ID: id}))
 			}
 		}
 	}
@@ -178,12 +181,13 @@ func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	return err
 }
 
-// fromRows returns a record that begins the log anew at the rows, in a new term, and
-// keeps the entries after them. A replica applies what others have synced, so after a
-// crash its rows can hold entries that its log lacks, or that had replaced the log's.
-// The other replicas must then be sent the rows, and not the log. The caller holds mu.
+// fromRows returns a record that restarts the log at the index of the rows, in a new term, and
+// keeps the entries after that index. It is needed because a replica applies entries that only
+// others have synced. After a crash, its rows can therefore include entries that its log lacks, or
+// that had replaced the log's own. The other replicas must then be sent the rows, and not the log.
+// The caller holds mu.
 func (l *Log) fromRows(term, applied uint64) record {
-	atRows := l.roll
+	atRows := l.memberHistory
 	atRows.commit(applied)
 	r := record{base: &base{cluster.Position{Term: term, Index: applied}, atRows.members}}
 	for _, entry := range l.recent.from(min(applied, l.recent.end().Index) + 1) {

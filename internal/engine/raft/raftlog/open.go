@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
 
-// maxBase is more than the frame of any base takes.
+// maxBase is an upper bound on the size of a base's frame.
 const maxBase = 16 << 10
 
 // StreamDir returns where the replica in a directory keeps its log.
@@ -92,7 +92,8 @@ func (l *Log) replay() error {
 	}
 	for i := first; i < len(l.segments); i++ {
 		end, err := l.readSegment(l.segments[i].Segment, l.follow)
-		// A log without its end is like an old disk, and the start gate is there for those.
+		// A log that has lost its end is no worse than an old disk, which the start gate makes
+		// safe.
 		if errors.Is(err, errCutShort) && i == len(l.segments)-1 {
 			l.opts.Log.Warn("the log's last record is incomplete, and is left out")
 			l.segments[i].End = end

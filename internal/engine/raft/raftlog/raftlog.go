@@ -26,7 +26,7 @@ type Options struct {
 	WAL     *wal.WAL
 	Applied uint64      // the index that the replica's rows are at
 	Segment Size        // a new segment begins when the last has reached either limit
-	Mark    *marks.Mark // follows the log, from Admit on
+	Mark    *marks.Mark // kept up to date with the log, from Admit on
 	Breaker *breaker.Breaker
 	Log     *slog.Logger
 	// Learn is told of each committed member list, before Status shows it.
@@ -48,19 +48,19 @@ type Listener interface {
 type Log struct {
 	opts   Options
 	stream *wal.Stream
-	begun  bool          // only the replica's owner uses this, before and after Raft runs
+	begun  bool          // whether begin has run; used only before Raft starts and after it stops
 	synced chan struct{} // wakes saveOwn
 
-	mu       sync.Mutex
-	listener Listener
-	state    State
-	recent   span // all entries that Raft has not handed out to be applied, and some before
-	segments []segment
-	dropped  uint64 // the stream has no file before this position
-	roll     roll
-	floor    cluster.Position
-	refill   cluster.Position // see refillFile
-	written  uint64           // bytes of entries, since the segment that it was opened with
+	mu            sync.Mutex
+	listener      Listener
+	state         State
+	recent        span // all entries that Raft has not handed out to be applied, and some before
+	segments      []segment
+	dropped       uint64 // the stream has no file before this position
+	memberHistory memberHistory
+	floor         cluster.Position
+	refill        cluster.Position // see refillFile
+	written       uint64           // bytes of entries, since the segment that it was opened with
 
 	durable  promise
 	promises []promise // of the writes that are not durable yet, in order
@@ -72,7 +72,7 @@ type segment struct {
 	base cluster.Position
 }
 
-// A promise is what the log stands for once its stream is durable up to end.
+// A promise is the state that the log guarantees once its stream is durable up to end.
 type promise struct {
 	end   uint64
 	state marks.State
@@ -88,22 +88,22 @@ func (l *Log) end() uint64 {
 
 // promised returns the part of the log's state that its mark keeps. The caller holds mu.
 func (l *Log) promised() marks.State {
-	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.recent.end(), Version: l.roll.members.Version}
+	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.recent.end(), Version: l.memberHistory.members.Version}
 }
 
-// follow takes note of a record.
+// follow applies a record to the log's state in memory.
 func (l *Log) follow(r record) error {
-	if r.base != nil && (!l.recent.contains(r.base.At) || len(l.roll.members.Voters) == 0) {
-		l.roll = roll{members: r.base.Members}
+	if r.base != nil && (!l.recent.contains(r.base.At) || len(l.memberHistory.members.Voters) == 0) {
+		l.memberHistory = memberHistory{members: r.base.Members}
 	}
 	if err := l.recent.add(r); err != nil {
 		return err
 	}
-	if err := l.roll.append(r.entries); err != nil {
+	if err := l.memberHistory.append(r.entries); err != nil {
 		return err
 	}
 	l.state = r.state
-	l.roll.commit(l.state.Commit)
+	l.memberHistory.commit(l.state.Commit)
 	l.written += uint64(codec.EntriesSize(r.entries))
 	return nil
 }
@@ -134,7 +134,8 @@ func (l *Log) Append(m *pb.Message) (end uint64, err error) {
 	return l.end(), err
 }
 
-// append leaves a change of only the commit index for the next record to carry, unless always is set.
+// append writes a record. If only the commit index has changed, it leaves that for the next record
+// to carry, unless always is set.
 func (l *Log) append(r record, always bool) error {
 	before := l.promised()
 	committed := l.committed()
@@ -178,7 +179,7 @@ func (l *Log) segmentIsFull(committed uint64) bool {
 // committed returns the last committed entry. The caller holds mu.
 func (l *Log) committed() base {
 	term, _ := l.recent.term(l.state.Commit)
-	return base{cluster.Position{Term: term, Index: l.state.Commit}, l.roll.members}
+	return base{cluster.Position{Term: term, Index: l.state.Commit}, l.memberHistory.members}
 }
 
 func (l *Log) promiseAt(end uint64) int {
@@ -193,7 +194,8 @@ func (l *Log) saving(end uint64) error {
 	return l.opts.Mark.Move(from, to)
 }
 
-// saved moves the mark first, because a vote or an acknowledgement may go out as soon as Durable rises.
+// saved is called when the stream is durable up to end. It updates the restart mark first, because
+// a vote or an acknowledgement may go out as soon as Durable rises.
 func (l *Log) saved(end uint64) error {
 	l.mu.Lock()
 	i := l.promiseAt(end)
@@ -217,7 +219,8 @@ func (l *Log) saved(end uint64) error {
 	return nil
 }
 
-// Durable returns how much of the log would outlast a power cut, in the measure of Append.
+// Durable returns the position up to which the log would survive a power cut. It is comparable with
+// the result of Append.
 func (l *Log) Durable() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -249,10 +252,11 @@ func (l *Log) saveRecord(r record) error {
 	return err
 }
 
-// begin comes before the first write.
+// begin must be called before the first write.
 func (l *Log) begin() error {
 	if l.Status().Refill == unknownFloor {
-		// The stream is about to forget that it was separated from its last writes.
+		// Save this first, because the stream is about to forget that it was separated from its
+		// last writes.
 		if err := l.setRefill(unknownFloor); err != nil {
 			return err
 		}
@@ -272,7 +276,7 @@ func (l *Log) Close() error {
 		l.mu.Lock()
 		state := l.state
 		l.mu.Unlock()
-		_ = l.saveOwn(state, nil) // the next leader knows it too
+		_ = l.saveOwn(state, nil) // if this fails, the next leader knows the commit index too
 	}
 	return l.stream.Close()
 }
@@ -285,14 +289,15 @@ func (l *Log) Recall() (cluster.Memory, bool) {
 	return l.opts.Mark.Recall(l.promised())
 }
 
-// Status describes the log. A leader sends entries while it writes them, so they are reported as early.
+// Status describes the log. It includes entries that are not yet durable, because a leader sends
+// entries to followers while it is still writing them.
 func (l *Log) Status() cluster.Replica {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	end := l.recent.end()
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: end, Commit: l.state.Commit,
-		Version: l.roll.members.Version, Promoting: l.roll.promoting(), Learner: l.roll.members.Learners[l.opts.ID] != "",
+		Version: l.memberHistory.members.Version, Promoting: l.memberHistory.promoting(), Learner: l.memberHistory.members.Learners[l.opts.ID] != "",
 		BelowFloor: end.Before(l.floor), Refill: l.refill,
 	}
 }
@@ -305,7 +310,7 @@ func (l *Log) Members() cluster.Members {
 }
 
 func (l *Log) members() cluster.Members {
-	members := l.roll.members
+	members := l.memberHistory.members
 	members.Forced = cluster.Forced(l.recent.end().Term)
 	return members
 }
@@ -335,8 +340,8 @@ func (l *Log) Admit(pass cluster.Pass) error {
 		return err
 	}
 	if now.Log.Index == 0 || now.Log.Before(now.Refill) {
-		// The term comes first. A lower floor can end a refill, and only the term then
-		// says that commits may be lost.
+		// The term had to be saved first. A lower floor can end a refill, and after that only the
+		// term shows that commits may have been lost.
 		if err := l.setRefill(pass.Floor); err != nil {
 			return err
 		}

@@ -50,8 +50,8 @@ func headerSum(header []byte, position uint64) uint32 {
 	return crc32.Checksum(header[:8], castagnoli) ^ uint32(position) ^ 0x7469646d
 }
 
-// sealFrame fills in the header of the frame that takes up all of frame.
-func sealFrame(frame []byte, position uint64) {
+// finishFrame fills in the header of the frame that takes up all of frame.
+func finishFrame(frame []byte, position uint64) {
 	be.PutUint32(frame, uint32(len(frame)-frameHeader))
 	be.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
 	be.PutUint32(frame[8:], headerSum(frame, position))
@@ -85,8 +85,8 @@ func (r record) encode(position uint64) []byte {
 	copy(data[frameHeader:], text)
 	data = codec.AppendNumbers(data, r.state.Term, r.state.Vote, r.state.Commit)
 	data = codec.AppendEntries(data, r.entries)
-	sealFrame(data[:second], position)
-	sealFrame(data[second:], position+uint64(second))
+	finishFrame(data[:second], position)
+	finishFrame(data[second:], position+uint64(second))
 	return data
 }
 

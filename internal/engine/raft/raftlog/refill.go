@@ -12,14 +12,14 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// refillFile has the floor of a replica that started with an empty log. Until the
-// log reaches it, the replica is no copy of what its lost disk had acknowledged,
-// however often it restarts. The file stays afterwards, so that nothing has to be
-// written at the moment when the log gets there.
+// refillFile has the floor of a replica that started with an empty log. Until the log reaches that
+// floor, the replica does not count as a copy of what its lost disk had acknowledged, however often
+// it restarts. The file stays afterwards, so that nothing has to be written at the moment when the
+// log gets there.
 const refillFile = "refill"
 
-// unknownFloor stands for the floor of a log that may have lost any number of its last
-// writes, until it has a pass. No log reaches it, so the replica counts as no copy.
+// unknownFloor stands for the floor of a log that may have lost any number of its last writes,
+// until it has a pass. No log reaches it, so the replica does not count as a copy.
 var unknownFloor = cluster.Position{Term: math.MaxUint64, Index: math.MaxUint64}
 
 func readRefill(dir string) (floor cluster.Position, err error) {

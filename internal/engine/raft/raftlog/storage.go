@@ -32,7 +32,7 @@ type loader struct {
 	spans    []span // the latest last
 	loadedAt time.Time
 	busy     bool
-	missed   bool // Raft has just been told that an entry is gone, and it is not
+	missed   bool // Raft has just been told that an entry is gone, although it is on disk
 }
 
 // InitialState implements raft.Storage.
@@ -40,7 +40,7 @@ func (l *Log) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	state := &pb.HardState{Term: new(l.state.Term), Vote: new(l.state.Vote), Commit: new(l.state.Commit)}
-	return state, confState(l.roll.members), nil
+	return state, confState(l.memberHistory.members), nil
 }
 
 func confState(members cluster.Members) *pb.ConfState {
@@ -140,8 +140,8 @@ func (l *Log) load(from segment, until cluster.Position) {
 	listener.Loaded()
 }
 
-// Snapshot implements raft.Storage. It has only the member list. The rows travel ahead
-// of it, once they have reached its index.
+// Snapshot implements raft.Storage. It has only the member list. The rows are sent before it, once
+// they have reached its index (see the rebuild in package raft).
 func (l *Log) Snapshot() (*pb.Snapshot, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

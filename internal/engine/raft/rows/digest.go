@@ -16,7 +16,8 @@ const (
 	keptDigests = 8
 )
 
-// A Digest sums up the rows in [From, Next). Next is nil at the last row.
+// A Digest is a checksum of the rows in [From, Next). Next is nil if the range reaches the last
+// row.
 type Digest struct {
 	cluster.Digest
 	From, Next []byte
@@ -35,8 +36,8 @@ func (r *Rows) Digests() []Digest {
 	return r.digests.recent
 }
 
-// startDigest sums up the rows as they are now, in the background. A replica
-// that is replaying its log skips some.
+// startDigest checksums the rows as they are now, in the background. A replica that is replaying
+// its log skips some.
 func (r *Rows) startDigest(index uint64, from []byte) {
 	db, err := r.use()
 	if err != nil {

@@ -17,7 +17,8 @@ import (
 
 const (
 	loadedFileBytes = 32 << 20
-	// Writing back as it goes keeps the sync of a whole file from delaying those of the logs.
+	// Writing back every so many bytes keeps the final sync of a whole file from delaying the logs'
+	// syncs.
 	loadedSyncBytes = 512 << 10
 	lastLevel       = 6
 )

@@ -69,8 +69,7 @@ func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte 
 	return append(appendGuard(append(entry, commitEntry), guard), batch.Bytes()...)
 }
 
-// TakeDigest returns an entry at which every replica sums up its rows from a
-// key on.
+// TakeDigest returns an entry at which every replica checksums its rows from a key on.
 func TakeDigest(from []byte) []byte { return append([]byte{digestEntry}, from...) }
 
 // BootstrapConfig returns an entry that stores a shard's bootstrap configuration, unless it has one.
@@ -162,8 +161,7 @@ func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 	return result, nil
 }
 
-// Check returns why a batch must not enter the log, where it would stop every
-// replica, or nil.
+// Check returns an error if a batch must not enter the log, where it would stop every replica.
 func Check(batch *engine.Batch) error {
 	return batch.Each(func(_ engine.Op, key, _ []byte) error {
 		if len(key) == 0 || key[0] < firstKey[0] {

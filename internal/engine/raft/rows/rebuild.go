@@ -33,8 +33,10 @@ func (r *Rows) Export(send func(page []byte) error) error {
 	defer db.release()
 	view := db.Snapshot()
 	defer view.Close()
-	// An iterator for each page keeps replaced files from being held to the end.
-	for from, more := []byte(nil), true; more; {
+	// Use a new iterator for each page, so that files which compaction has replaced are not kept
+	// until the export ends.
+	var from []byte
+	for more := true; more; {
 		page := engine.BatchOf(make([]byte, 0, pageBytes+pageBytes/8))
 		more = false
 		err := r.scan(db, view, from, nil, func(key, value []byte) bool {
@@ -58,10 +60,10 @@ func (r *Rows) Export(send func(page []byte) error) error {
 
 // Size returns about how much disk a copy of the rows takes.
 func (r *Rows) Size() (size uint64) {
-	files, _ := os.ReadDir(r.path(currentDir)) // Export meets the same trouble
+	files, _ := os.ReadDir(r.path(currentDir)) // Export will report the same error
 	for _, file := range files {
 		info, err := file.Info()
-		if err == nil { // or else a compaction has just removed it
+		if err == nil { // an error means that a compaction has just removed the file
 			size += uint64(info.Size())
 		}
 	}

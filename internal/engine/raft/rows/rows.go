@@ -120,7 +120,8 @@ func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 	return opts
 }
 
-// unreadable stops the replica, which would otherwise go on without some rows.
+// unreadable trips the breaker if err is not nil, so that the replica does not go on without some
+// of its rows.
 func (r *Rows) unreadable(err error) error {
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
@@ -129,7 +130,7 @@ func (r *Rows) unreadable(err error) error {
 	return err
 }
 
-// backgroundError stops the replica too, or Pebble would retry without pause.
+// backgroundError trips the breaker too, because Pebble would otherwise retry without pause.
 func (r *Rows) backgroundError(err error) {
 	switch {
 	case errors.Is(err, pebble.ErrCancelledCompaction):
@@ -258,8 +259,8 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.opts.Breaker.Halt(errors.Join(causes...))
 }
 
-// fencedFS keeps a Pebble that could not be closed away from its successor's
-// files. The engine locks the whole directory, so Pebble need not.
+// fencedFS stops a Pebble instance that could not be closed from touching the files of the instance
+// that replaces it. It skips Pebble's own lock, because the engine locks the whole directory.
 type fencedFS struct {
 	vfs.FS
 	breaker *breaker.Breaker

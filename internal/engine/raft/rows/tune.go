@@ -7,11 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// tune fits Pebble to a catalog, where most writes land at the ends of a few
-// tables and a trickle lands everywhere. journal/compaction.md has the numbers.
+// tune fits Pebble to a catalog, where most writes land at the ends of a few tables and a few are
+// scattered everywhere. journal/compaction.md has the numbers.
 func tune(opts *pebble.Options) {
-	// The trickle makes every flush overlap all of the next level. So that
-	// level is kept small, and takes four flushes at a time.
+	// The scattered writes make every flush overlap all of the next level. So that level is kept
+	// small, and four flushes are compacted into it at a time.
 	opts.L0CompactionThreshold = 8
 	opts.LBaseMaxBytes = 32 << 20
 	opts.TargetFileSizes[0] = 4 << 20
@@ -22,20 +22,20 @@ func tune(opts *pebble.Options) {
 		}
 		return pebble.SpanPolicy{}, end, nil
 	}
-	// The mark reads everything and queues are full of tombstones, all the
-	// time. Neither is a reason to compact.
+	// The full mark reads every row and the queues are full of Pebble's tombstones, all the time.
+	// Neither is a reason to compact.
 	opts.Experimental.ReadSamplingMultiplier = -1
 	opts.Experimental.TombstoneDenseCompactionThreshold = -1
 
 	opts.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
 	opts.TargetByteDeletionRate = 16 << 20
 
-	// Rows are mostly checksums.
+	// Rows are mostly checksums, which do not compress.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	opts.Levels[0].IndexBlockSize = 32 << 10
 }
 
-// unevenly returns up to two fifths less than a size, because a node's replicas
-// fill at the same rate, and would all spill at once.
+// unevenly reduces a size by a random amount of up to two fifths. A node's replicas fill their
+// buffers at the same rate, and would otherwise all spill at once.
 func unevenly(size int) int { return size - rand.N(size*2/5+1) }

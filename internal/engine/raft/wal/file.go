@@ -17,7 +17,7 @@ import (
 // The log's directory holds:
 //
 //	5e21….wal      a file of batches, named after its salt
-//	expect-5e21…   an empty file, which shows it if that one has been lost
+//	expect-5e21…   an empty file that shows that 5e21….wal must exist
 //	run-5f0c….wal  an empty file for each run of a stream whose chunks the log keeps
 const (
 	fileName     = "%016x.wal"
@@ -25,11 +25,12 @@ const (
 	keptRunName  = "run-%016x.wal"
 )
 
-// A file is one file of the write-ahead log, in one use.
+// A file is one use of a file of the write-ahead log. A recycled file gets a new value of this
+// type.
 type file struct {
 	salt   uint64
 	handle *os.File // nil for a file from an earlier run of the node
-	size   int64    // of what this use has written
+	size   int64    // the bytes written in this use
 	failed bool
 	users  map[*Stream]bool
 }
@@ -120,7 +121,8 @@ func (w *WAL) remove(f *file) {
 	w.removePath(w.path(f))
 }
 
-// removePath may fail. A file that is left has only bytes that its streams have too.
+// removePath removes a file, and only logs a failure. That is safe, because the streams have all
+// the bytes of a file that is left.
 func (w *WAL) removePath(path string) {
 	err := dirs.Remove(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -160,8 +162,9 @@ func (w *WAL) recover() error {
 	if err != nil {
 		return err
 	}
-	// A stream's own files show whether they have what a damaged chunk held, unless that
-	// was the stream's last. Then nothing would show that the stream has lost its end.
+	// If a damaged chunk is followed by an intact one of the same stream, the stream's own files
+	// will show whether they have the damaged part. If it was the stream's last chunk, nothing
+	// would show that the stream has lost its end, so the stream counts as damaged.
 	intactTo := map[*Stream]uint64{}
 	for _, b := range batches {
 		w.number = b.number
@@ -185,8 +188,8 @@ func (w *WAL) recover() error {
 	return nil
 }
 
-// keptRuns returns the runs of which the log has every chunk that their streams may lack.
-// If a file has been lost, there is none.
+// keptRuns returns the runs for which the log still has every chunk that their streams may lack. If
+// a file of the log has been lost, it returns none.
 func (w *WAL) keptRuns() ([]uint64, error) {
 	runs, runsErr := numberedFiles(w.opts.Dir, keptRunName)
 	salts, saltsErr := numberedFiles(w.opts.Dir, fileName)

@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// A file of the log is a row of batches, each of which was written with one call and
-// then synced. A batch begins on a block boundary, so that writing it never touches a
-// block that an earlier sync has made durable. It consists of:
+// A file of the log is a sequence of batches, each of which was written with one call and then
+// synced. A batch begins on a block boundary, so that writing it never touches a block that an
+// earlier sync has made durable. It consists of:
 //
 //	checksum  4 bytes, of the rest of the header and of the table
 //	salt      8 bytes, the file's name, which tells this use of the file from earlier ones
@@ -109,9 +109,10 @@ type contents struct {
 	unreadableBefore uint64
 }
 
-// decodeFile tells a torn end from damage. A batch is written only after the one
-// before it has been synced. So a faulty batch with no other behind it may never have
-// been synced, and is left out. One that has another behind it was, and is damaged.
+// decodeFile reads a file's batches, and distinguishes a torn last write from damage. A batch is
+// written only after the one before it has been synced. So a faulty batch with no other after it
+// may never have been synced, and is left out. A faulty batch that has another after it was synced,
+// and so is damaged.
 func decodeFile(data []byte, salt uint64) (found contents) {
 	skipped := false
 	for offset := 0; offset < len(data); {

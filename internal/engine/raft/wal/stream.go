@@ -33,8 +33,8 @@ const (
 
 var errStopped = errors.New("the stream has been closed")
 
-// Hooks tell a stream's owner how its writes fare. They are called by the node's one
-// writer, and so must not wait for a disk. A position is always the end of an Append.
+// Hooks tell a stream's owner how its writes progress. They are called by the node's one writer,
+// and so must not wait for a disk. A position is always the end of an Append.
 type Hooks struct {
 	// Saving is called before the bytes up to a position are written, and Saved when they are durable.
 	Saving, Saved func(end uint64) error
@@ -96,9 +96,9 @@ func (w *WAL) OpenStream(dir string, hooks Hooks) (*Stream, []Segment, error) {
 	return s, segments, nil
 }
 
-// Separated reports whether the directory was found with a run that the write-ahead log
-// could not complete, because the one had been deleted or the other moved or copied. The
-// stream may then lack its last writes. Begin removes the evidence.
+// Separated reports whether the directory was found with a run that the write-ahead log could not
+// complete, because the log had been deleted, or the directory had been moved or copied. The stream
+// may then lack its last writes. Begin removes the evidence.
 func (s *Stream) Separated() bool { return s.separated }
 
 func (s *Stream) path(format string, number uint64) string {
@@ -381,7 +381,8 @@ func (s *Stream) Close() error {
 	if s.wal.stream(s.dir) != s {
 		return nil
 	}
-	_ = s.syncSegments() // to close them; a failed sync may have lost any write, so all are repeated
+	// Only the closing matters. A failed sync may have lost any write, so finish repeats them all.
+	_ = s.syncSegments()
 	if err := s.finish(chunks); err != nil {
 		return err
 	}

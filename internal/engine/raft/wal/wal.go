@@ -28,7 +28,7 @@ var ErrDamaged = errors.New("the node's write-ahead log is damaged where it may 
 
 const (
 	defaultFileBytes = 16 << 20
-	// Writes wait while this many full files do.
+	// Writes block while this many full files are waiting to be retired.
 	maxFullFiles = 4
 	// The streams' own files are brought up to date this often, without a sync.
 	copyEvery = 250 * time.Millisecond
@@ -164,7 +164,8 @@ func (w *WAL) writeBatch() {
 			p.stream.saved(p.chunks)
 		}
 	}
-	// Nothing may follow a batch that failed, or it would look like damage.
+	// After a failed batch, switch files. If another batch followed it in the same file, it would
+	// look like damage.
 	if err != nil || w.current.size >= w.opts.fileBytes {
 		w.leaveFile()
 	}

@@ -36,8 +36,9 @@ const (
 	keptBuffer = 4 << 20
 )
 
-// Frames go one way. Single bytes come back: the first while frames arrive,
-// which shows that both directions work, and the second when the receiver confirms that it is done.
+// Frames go one way. Only single bytes come back. The byte receiving is sent while frames arrive,
+// which shows that both directions work. The byte confirmed is sent when the receiver confirms that
+// it is done.
 const (
 	receiving = '.'
 	confirmed = '!'
@@ -151,7 +152,7 @@ type Receiver struct {
 	conn    net.Conn
 	reader  *bufio.Reader
 	acked   time.Time
-	renewed time.Time // its deadline for reading
+	renewed time.Time // when its read deadline was last extended
 	buffer  []byte
 }
 
@@ -183,7 +184,7 @@ func accept(w http.ResponseWriter, r *http.Request) (*Receiver, error) {
 // Close ends the connection.
 func (in *Receiver) Close() { in.conn.Close() }
 
-// Confirm tells the sender that all went well, and is the last thing that is said.
+// Confirm tells the sender that all went well, and is the last thing sent on the connection.
 func (in *Receiver) Confirm() error { return in.ack(confirmed) }
 
 // Read acknowledges bytes and not frames, so that a large frame on a slow link

@@ -37,9 +37,9 @@ func (d Dialer) Refuses(ctx context.Context, url string) bool {
 	return false
 }
 
-// A Link is the way to one URL. It has a connection and a goroutine of its own, so one
-// that stalls holds up no other. All that it is given while it is busy goes out in one
-// frame. It redials when it must, and meanwhile drops what it is given, which Raft expects.
+// A Link sends frames to one URL. It has a connection and a goroutine of its own, so one that
+// stalls holds up no other. All that it is given while it is busy goes out in one frame. It redials
+// when it must, and meanwhile drops what it is given, which Raft expects.
 type Link struct {
 	dialer Dialer
 	url    string
@@ -49,7 +49,7 @@ type Link struct {
 	mu     sync.Mutex
 	queued []byte // the next frame, with room for its header
 
-	// The rest belongs to run.
+	// Only run uses the remaining fields.
 	out    *Sender
 	failed time.Time
 }
@@ -95,7 +95,7 @@ func (l *Link) run(ctx context.Context) {
 		frame = l.queued
 		l.queued = empty
 		select {
-		case <-l.work: // what it stood for is in this frame
+		case <-l.work: // drop the wake-up, whose data is already in this frame
 		default:
 		}
 		l.mu.Unlock()

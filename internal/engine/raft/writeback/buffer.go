@@ -16,7 +16,8 @@ const (
 	entryOverhead = 64
 	// stride is how many writes a cursor takes at a time.
 	stride = 32
-	// headSize is how much of a key its table and its entry have.
+	// headSize is how many bytes of a key are known without the arena: one from its table, and the
+	// rest from its entry.
 	headSize = 1 + 24
 )
 
@@ -26,8 +27,8 @@ type write struct {
 	deleted    bool
 }
 
-// An entry is a write's place in a tree. It has no pointer: with one, the
-// garbage collector's cycles got long enough to set the p99 of grants.
+// An entry is a write's item in a tree. It has no pointers, because with them Go's garbage
+// collection cycles became long enough to determine the p99 latency of grants.
 type entry struct {
 	head          [3]uint64 // the key after its first byte, which decides nearly every comparison
 	chunk, offset uint32    // chunk 0 sorts before every write with the same head
@@ -100,7 +101,7 @@ type buffer struct {
 	tables  [256]*btree.BTreeG[entry]
 	entries int
 
-	copying sync.Mutex // copying a tree marks it
+	copying sync.Mutex // needed because copying a tree modifies it
 }
 
 func newBuffer() *buffer { return &buffer{arena: new(arena)} }
@@ -126,8 +127,8 @@ func (b *buffer) forget(key []byte) {
 	}
 }
 
-// pivot returns where to start looking for a key. Long keys, such as names, may
-// all have the same head, so it does not leave those to be passed one by one.
+// pivot returns where to start looking for a key. Long keys, such as names, may all have the same
+// head, so for those it does a binary search instead of leaving a linear scan to the caller.
 func (b *buffer) pivot(key []byte) entry {
 	if len(key) <= headSize || b.tables[key[0]] == nil {
 		return firstAt(key)
@@ -141,7 +142,9 @@ func (b *buffer) pivot(key []byte) entry {
 }
 
 func (b *buffer) get(key []byte) (last write, found bool) {
-	if table, head := b.tables[key[0]], firstAt(key).head; table != nil {
+	table := b.tables[key[0]]
+	head := firstAt(key).head
+	if table != nil {
 		table.Ascend(b.pivot(key), func(e entry) bool {
 			if e.head != head {
 				return false
@@ -194,7 +197,7 @@ type cursor struct {
 	writes []write
 	next   int
 
-	// What follows a full stride. Few spans have that many writes.
+	// These fields let the cursor continue after a full stride. Few spans have that many writes.
 	rest  *buffer
 	span  span
 	pivot entry
@@ -212,8 +215,11 @@ func (b *buffer) cursor(s span) cursor {
 func (c *cursor) fill(b *buffer) {
 	c.writes = c.writes[:0]
 	c.next = 0
-	from := c.pivot
-	for i, last := c.span.tables(); i <= last && len(c.writes) < stride; i, from = i+1, (entry{}) {
+	start := c.pivot
+	for i, last := c.span.tables(); i <= last && len(c.writes) < stride; i++ {
+		// Only the first table starts at the pivot.
+		from := start
+		start = entry{}
 		if b.tables[i] == nil {
 			continue
 		}

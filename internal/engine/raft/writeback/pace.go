@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// A paced job works for a stint and then rests.
+	// A paced job works for the time stint, and then sleeps for interval.
 	stint, interval = time.Millisecond, 2 * time.Millisecond
 
-	// Jobs hurry if a buffer has filled within hurryWithin, as in a bulk load, or
-	// if so many spills wait to be compacted.
+	// Jobs run at full speed if a buffer has filled within hurryWithin, as in a bulk load, or if
+	// hurrySublevels spills wait to be compacted.
 	hurryWithin    = 2 * time.Second
 	hurrySublevels = 10
 )
@@ -23,8 +23,9 @@ type Pacer struct {
 	hurry atomic.Bool
 }
 
-// job returns a function for one goroutine to call often.
-func (p *Pacer) job() (breathe func()) {
+// job returns a function that one goroutine should call often. It sleeps when the goroutine has
+// worked for long enough.
+func (p *Pacer) job() (pace func()) {
 	began := time.Now()
 	return func() {
 		if time.Since(began) > stint && !p.hurry.Load() {
@@ -39,10 +40,10 @@ func (p *Pacer) File(f vfs.File) vfs.File { return pacedFile{f, p.job()} }
 
 type pacedFile struct {
 	vfs.File
-	breathe func()
+	pace func()
 }
 
 func (f pacedFile) Write(data []byte) (int, error) {
-	f.breathe()
+	f.pace()
 	return f.File.Write(data)
 }

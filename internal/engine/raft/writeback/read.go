@@ -59,7 +59,7 @@ func (db *DB) Snapshot() *Snapshot {
 	return &Snapshot{db.active.copy(span{}), db.frozen, db.disk.NewSnapshot()}
 }
 
-// Scan is like that of a DB. A nil bound is none.
+// Scan is like DB.Scan. A nil bound means no bound.
 func (s *Snapshot) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	disk, err := s.disk.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
@@ -103,13 +103,13 @@ func (m *merge) walk(visit func(key, value []byte) bool) (err error) {
 		onDisk = m.disk.First()
 	}
 	for w, buffered := m.buffered(); buffered || onDisk; {
-		order := -1 // of the buffered row against the disk's
+		order := -1 // compares the buffered key with the disk's
 		if !buffered {
 			order = 1
 		} else if onDisk {
 			order = bytes.Compare(w.key, m.disk.Key())
 		} else if m.disk != nil && m.disk.Error() != nil {
-			return nil // Close has it
+			return nil // Close returns the error
 		}
 		if order > 0 {
 			if value, err := m.disk.ValueAndErr(); err != nil || !visit(m.disk.Key(), value) {

@@ -28,7 +28,7 @@ type DB struct {
 
 	writing sync.Mutex    // held to write, and to start a spill
 	spilled chan struct{} // closed when the last spill is durable
-	began   time.Time     // when the active buffer did
+	began   time.Time     // when the active buffer was started
 	hints   [256]btree.PathHint
 
 	mu             sync.RWMutex
@@ -90,7 +90,7 @@ func (db *DB) Flush() error {
 	earlier := db.lastSpill()
 	err := db.wait(earlier)
 	db.writing.Lock()
-	if err == nil && db.spilled == earlier { // or else a Write has begun the spill that is needed
+	if err == nil && db.spilled == earlier { // otherwise a Write has already begun the spill that is needed
 		err = db.startSpill()
 	}
 	spilled := db.spilled
@@ -172,17 +172,18 @@ func (db *DB) spill(frozen *buffer) error {
 	return db.wait(flushed)
 }
 
-// fill leaves out the deletions of rows that were never on disk.
+// fill copies the frozen buffer into a batch. It leaves out the deletions of rows that were never
+// on disk.
 func (db *DB) fill(batch *pebble.Batch, frozen *buffer) error {
 	disk, err := db.disk.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	var next []byte // no key on disk is between the last deletion and this
-	breathe := db.pacer.job()
+	var next []byte // the first key on disk at or after the last deletion
+	pace := db.pacer.job()
 	for c := frozen.cursor(span{}); c.write() != nil && err == nil; c.next++ {
 		if c.next == 0 {
-			breathe()
+			pace()
 		}
 		w := c.write()
 		if !w.deleted {

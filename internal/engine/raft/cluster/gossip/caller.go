@@ -21,7 +21,7 @@ const (
 	marksHeader      = "Tidemark-Marks"
 )
 
-// A Caller is who asks a node: another node, or an operator, who has no URL.
+// A Caller identifies who is calling a node: another node, or an operator, who has no URL.
 type Caller struct {
 	URL        string
 	Repository ids.Repository
@@ -44,8 +44,8 @@ func CallerOf(r *http.Request) Caller {
 	return Caller{URL: r.Header.Get(fromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader)), Marks: r.Header.Get(marksHeader)}
 }
 
-// NewHTTP returns a client that speaks HTTP/1.1, so a call that times out takes
-// its stalled connection with it.
+// NewHTTP returns a client that speaks HTTP/1.1, so that when a call times out, its stalled
+// connection is closed too.
 func NewHTTP(c *tls.Config) *http.Client {
 	return &http.Client{Transport: socket.Verifying(&http.Transport{MaxIdleConnsPerHost: 8, TLSClientConfig: c, TLSHandshakeTimeout: 3 * time.Second})}
 }

@@ -1,5 +1,5 @@
-// Package gossip keeps a node's view of the cluster. Each node holds a request
-// open at every other, which is answered as soon as something changes there.
+// Package gossip keeps a node's view of the cluster. Each node keeps a long poll open to every
+// other node, which is answered as soon as something changes there.
 package gossip
 
 import (
@@ -25,24 +25,26 @@ const Path = "/cluster/report"
 const (
 	// A node that shares a shard with the caller reports this often even if nothing changed.
 	refresh = 500 * time.Millisecond
-	// Of the others, the caller needs only the news at once. It asks them for the rest so seldom
-	// that they send ten reports a second between them, however large the cluster is.
+	// From a node that shares no shard with it, the caller needs only changes promptly. It asks
+	// such nodes for routine reports so seldom that together they send ten a second, however large
+	// the cluster is.
 	refreshPerPeer = 100 * time.Millisecond
 	longestRefresh = 10 * time.Second
 
-	timeout      = 1500 * time.Millisecond // a node that takes this much longer is silent
-	rest         = 20 * time.Millisecond   // between two requests, so that changes come in bunches
-	pausePerPeer = 2 * time.Millisecond    // likewise, after news in a large cluster
-	maxInterval  = 200 * time.Millisecond  // likewise, when they fail
+	timeout      = 1500 * time.Millisecond // a node whose reply is this late counts as silent
+	minInterval  = 20 * time.Millisecond   // the pause between two requests, so that changes are batched
+	pausePerPeer = 2 * time.Millisecond    // the pause after a change, for each node in the cluster
+	maxInterval  = 200 * time.Millisecond  // the longest pause after failed requests
 )
 
-// One report in rosterEvery has the roster although it has not changed.
+// One report in rosterEvery includes the roster (see message.Roster) even though it has not
+// changed.
 const rosterEvery = 64
 
 // Options configure Peers.
 type Options struct {
 	Self  Caller
-	Seeds []string // are asked for ever, unless they are removed
+	Seeds []string // nodes that are polled for ever, unless they are removed
 	File  string   // keeps what was heard across restarts
 	// ForgetAfter is how long a silent node that has no replicas stays known.
 	ForgetAfter time.Duration
@@ -55,15 +57,15 @@ type Options struct {
 type Peers struct {
 	opts    Options
 	leaders atomic.Pointer[map[ids.Shard]string]
-	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // members, for readers that take no lock
+	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // the same map as members, for readers that take no lock
 	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
 
 	mu      sync.Mutex
 	peers   map[string]*peer
 	members map[ids.Shard]cluster.Members // replaced, never changed
-	orders  map[string]cluster.Order      // likewise
-	serial  uint64                        // names the state of our own report
-	roster  uint64                        // names the state of members, and of which peers are live
+	orders  map[string]cluster.Order      // replaced, never changed
+	serial  uint64                        // changes whenever our own report does
+	roster  uint64                        // changes whenever members, or the set of live peers, does
 	news    chan struct{}                 // closed when serial changes
 	changed chan struct{}                 // closed when the view does
 	ended   chan struct{}                 // closed when Run ends
@@ -71,22 +73,22 @@ type Peers struct {
 
 type peer struct {
 	node        cluster.Node
-	orders      map[string]cluster.Order // that it last said it has
+	orders      map[string]cluster.Order // the orders that it last reported
 	silentSince time.Time
-	forgetAt    time.Time // if it stays silent, and has no replicas
+	forgetAt    time.Time // when to forget it, if it stays silent and has no replicas
 	watched     bool
 }
 
-// A message is a report on its way.
+// A message is a report as it is sent to another node.
 type message struct {
 	cluster.Report
 	Serial uint64
-	// Roster names the state of Live and Members. They are most of a message in a large
-	// cluster and seldom change, so they are left out for a caller that has them.
+	// Roster is a version number for Live and Members. Those are most of a message in a large
+	// cluster and seldom change, so they are left out for a caller that already has this version.
 	Roster uint64
 	Live   []string `json:",omitempty"`
-	// Missed has the silent nodes, and how much longer each stays known. A new
-	// node would else never hear of one that a forced start took off the lists.
+	// Missed has the silent nodes, and how much longer each stays known. Without it, a new node
+	// would never hear of a node that a forced start took off the member lists.
 	Missed map[string]time.Duration `json:",omitempty"`
 	Orders map[string]cluster.Order `json:",omitempty"`
 }
@@ -264,8 +266,8 @@ func (p *Peers) hint() {
 	p.leaders.Store(&leaders)
 }
 
-// ServeHTTP answers with this node's report, once it is newer than the
-// caller's. Asking is also how a new node makes itself known.
+// ServeHTTP answers with this node's report, once it is newer than the one that the caller has. A
+// new node also makes itself known by making this request.
 func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	p.meet(CallerOf(r).URL)
@@ -273,7 +275,7 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	news := p.news
 	p.mu.Unlock()
 	if r.FormValue("after") == strconv.FormatUint(serial, 10) {
-		hold, _ := time.ParseDuration(r.FormValue("hold")) // the bounds take care of a bad one
+		hold, _ := time.ParseDuration(r.FormValue("hold")) // a bad value is clamped below
 		select {
 		case <-news:
 		case <-time.After(min(max(hold, refresh), longestRefresh)):
@@ -309,14 +311,14 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (p *Peers) watch(ctx context.Context, url string) {
 	var last message
-	for pause := rest; ; {
+	for pause := minInterval; ; {
 		// Two nodes that have forgotten each other meet again through a third one's roster.
 		if rand.N(rosterEvery) == 0 {
 			last.Roster = 0
 		}
 		var m message
 		asked := time.Now()
-		// One that has not answered yet does so at once.
+		// A node that has not answered yet will answer at once, so its hold time does not matter.
 		hold := refresh
 		if last.URL != "" {
 			hold = p.refreshOf(last.Hosted)
@@ -331,13 +333,14 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		case ctx.Err() != nil:
 			return
 		case err == nil:
-			// A leader's report changes without news if it hears of a higher term.
+			// A leader that hears of a higher term changes its report without changing its serial.
 			news := m.Serial != last.Serial || !maps.EqualFunc(m.Hosted, last.Hosted, sameLead)
 			p.heard(m, asked, news)
 			if news {
 				p.hint()
 			}
-			last, pause = m, p.pauseAfter(news)
+			last = m
+			pause = p.pauseAfter(news)
 		case p.missed(url, err):
 			p.hint()
 			return
@@ -365,15 +368,15 @@ func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
 	return min(max(refresh, time.Duration(len(p.peers))*refreshPerPeer), longestRefresh)
 }
 
-// pauseAfter bounds the rate of requests while all nodes have news, as they do in an
-// overload. Sixty that each asked the others fifty times a second never got out of it.
+// pauseAfter bounds the rate of requests while all nodes have news, as they do in an overload. In a
+// test, sixty nodes that each polled the others fifty times a second never recovered from one.
 func (p *Peers) pauseAfter(news bool) time.Duration {
 	if !news {
-		return rest
+		return minInterval
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(rest, time.Duration(len(p.peers))*pausePerPeer)
+	return max(minInterval, time.Duration(len(p.peers))*pausePerPeer)
 }
 
 func sameLead(a, b cluster.Replica) bool { return a.Leads == b.Leads && a.Term == b.Term }
@@ -400,7 +403,8 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 	p.obey(m.Orders)
 	p.meet(m.Live...)
 	for url, left := range m.Missed {
-		// It is forgotten no later than there, or two nodes could remind each other for ever.
+		// Forget it no later than the sender does. Otherwise two nodes could keep reminding each
+		// other of it for ever.
 		if p.peers[url] == nil && url != "" && url != p.opts.Self.URL {
 			p.meet(url)
 			p.peers[url].forgetAt = asked.Add(left)

@@ -18,9 +18,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A memory is what a node keeps on disk, as a line of JSON and its checksum.
-// Every node remembers every shard's members, so that replicas which return
-// with an outdated list are told so by whoever is in reach.
+// A memory is what a node keeps on disk, as a line of JSON and its checksum. Every node remembers
+// every shard's members, so that replicas which return with an outdated list are told so by any
+// node that they can reach.
 type memory struct {
 	Self    Caller
 	Nodes   []string
@@ -28,7 +28,7 @@ type memory struct {
 	Orders  map[string]cluster.Order `json:",omitempty"`
 }
 
-func seal(line []byte) []byte {
+func withChecksum(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
 }
 
@@ -40,7 +40,7 @@ func (p *Peers) recall() error {
 		return err
 	}
 	var m memory
-	if line, _, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(seal(line), data) || json.Unmarshal(line, &m) != nil {
+	if line, _, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(withChecksum(line), data) || json.Unmarshal(line, &m) != nil {
 		p.opts.Log.Warn("ignoring a damaged file; the logs and the other nodes have the same facts", "file", p.opts.File)
 		return nil
 	}
@@ -68,7 +68,7 @@ func (p *Peers) remember(ctx context.Context) {
 		var retry <-chan time.Time
 		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members(), p.allOrders()})
 		if err == nil && !bytes.Equal(line, saved) {
-			err = dirs.WriteFile(p.opts.File, seal(line))
+			err = dirs.WriteFile(p.opts.File, withChecksum(line))
 		}
 		saved = line
 		if err != nil {

@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
-// Order gives a node a node state, unless it has it. The clock lets the order outrank
-// one that has not been heard of here yet.
+// Order sets the state of a node, unless it already has that state. The order's serial is based on
+// the clock, so that it outranks an earlier order that this node has not heard of yet.
 func (p *Peers) Order(url string, nodeState cluster.NodeState) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -17,8 +17,9 @@ func (p *Peers) Order(url string, nodeState cluster.NodeState) {
 	}
 }
 
-// Spread reports whether the order for a node would outlive this one: another
-// that is to stay has it too. A node that is to stay does not wait for the silent.
+// Spread reports whether the order for a node would survive the loss of this node, because another
+// node that is in service has it too. If this node is in service itself, it does not wait for
+// silent nodes.
 func (p *Peers) Spread(url string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -36,7 +37,8 @@ func (p *Peers) Spread(url string) bool {
 	return alone
 }
 
-// NodeState returns a node's node state, even if the node has been forgotten.
+// NodeState returns the state that an operator has ordered for a node, even if the node has been
+// forgotten.
 func (p *Peers) NodeState(url string) cluster.NodeState {
 	p.mu.Lock()
 	defer p.mu.Unlock()

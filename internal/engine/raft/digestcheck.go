@@ -16,18 +16,19 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
-// An audit compares a replica's digests with those of the others. Followers do
-// it too, so that a difference is not forgotten when the leader changes. Each
-// keeps it in a file too: after a restart, finding it again could take hours.
-type audit struct {
+// A digestCheck compares a replica's digests with those of the other replicas, to detect rows that
+// differ. Followers do it too, so that a difference is not forgotten when the leader changes. Each
+// also saves the differences in a file, because after a restart it could take hours to find them
+// again.
+type digestCheck struct {
 	file  string
-	saved map[string][]byte // what is in it; only the replica's run uses this
+	saved map[string][]byte // the content of the file; only the replica's run uses this
 
 	mu      sync.Mutex
 	differs map[string][]byte // by node, the start of the range that differs
 }
 
-func (a *audit) recall(file string) error {
+func (a *digestCheck) recall(file string) error {
 	a.file = file
 	a.differs = map[string][]byte{}
 	data, err := os.ReadFile(file)
@@ -40,8 +41,9 @@ func (a *audit) recall(file string) error {
 	return err
 }
 
-// remember does not hold the lock while it syncs, because the arbiter asks for trouble.
-func (a *audit) remember() error {
+// remember saves the differences to the file. It does not hold the lock while it syncs, because the
+// arbiter calls trouble and must not wait.
+func (a *digestCheck) remember() error {
 	a.mu.Lock()
 	differs := maps.Clone(a.differs)
 	a.mu.Unlock()
@@ -58,7 +60,7 @@ func (a *audit) remember() error {
 	return err
 }
 
-func (a *audit) compare(view cluster.View, r *replica) {
+func (a *digestCheck) compare(view cluster.View, r *replica) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	members := view.Members[r.k.shard]
@@ -84,7 +86,7 @@ func (a *audit) compare(view cluster.View, r *replica) {
 
 // next returns where the next digest starts: at a range that differs, for as
 // long as it does, or else where the last one ended.
-func (a *audit) next(own []rows.Digest) []byte {
+func (a *digestCheck) next(own []rows.Digest) []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, from := range a.differs {
@@ -96,7 +98,7 @@ func (a *audit) next(own []rows.Digest) []byte {
 	return own[len(own)-1].Next
 }
 
-func (a *audit) trouble() error {
+func (a *digestCheck) trouble() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.differs) == 0 {
