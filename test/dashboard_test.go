@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -25,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/freeport"
 )
 
 // A dashboard is deploy/grafana.json, with a Prometheus to put its queries to.
@@ -68,12 +68,11 @@ func (w *world) openDashboard() *dashboard {
 	dir := w.TempDir()
 	w.check(os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(settings), 0o600))
 
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := freeport.Addresses(1)
 	w.check(err)
-	w.check(free.Close())
-	d.prometheus = "http://" + free.Addr().String()
+	d.prometheus = "http://" + free[0]
 	cmd := exec.Command("prometheus", "--config.file", dir+"/prometheus.yml", "--storage.tsdb.path", dir+"/data",
-		"--web.listen-address", free.Addr().String(), "--log.level", "warn")
+		"--web.listen-address", free[0], "--log.level", "warn")
 	cmd.Stderr = os.Stderr
 	w.check(cmd.Start())
 	w.Cleanup(func() {

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func TestBucket(t *testing.T) {
@@ -103,8 +101,6 @@ func doctorFindsFlaws(w *world) {
 			}
 		}
 	}
-	target, err := url.Parse(w.store.URL)
-	w.check(err)
 	for want, flaw := range map[string]func(*http.Response){
 		"a PUT can be create-only":                     ignore("If-None-Match"),
 		"a PUT can be conditional on the ETag":         ignore("If-Match"),
@@ -117,18 +113,14 @@ func doctorFindsFlaws(w *world) {
 		"nodes can list":                               answer("list-type", http.StatusForbidden, ""),
 		"nodes can delete":                             answer("delete", http.StatusForbidden, ""),
 	} {
-		proxy := httputil.NewSingleHostReverseProxy(target)
-		proxy.ModifyResponse = func(r *http.Response) error { flaw(r); return nil }
-		server := httptest.NewServer(proxy)
 		flawed := w.store.Store
-		flawed.URL = server.URL
+		flawed.URL = startTap(w, &storetap.Tap{Reply: flaw}, w.store.URL)
 		var failed []string
 		for _, f := range store.Examine(w.ctx, flawed, nil) {
 			if f.Err != nil {
 				failed = append(failed, f.Check)
 			}
 		}
-		server.Close()
 		if len(failed) != 1 || failed[0] != want {
 			w.Errorf("these checks failed: %q; want only %q", failed, want)
 		}

@@ -4,12 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"log"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -25,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/transport/mux"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // A storeProxy is one node's way to the store. It can fail, or show another time.
@@ -34,24 +30,19 @@ type storeProxy struct {
 }
 
 func (p *storeProxy) start(t *testing.T, store string) (proxyURL string) {
-	target, err := url.Parse(store)
-	check(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorLog = log.New(io.Discard, "", 0)
-	proxy.ModifyResponse = func(resp *http.Response) error {
-		resp.Header.Set("Date", time.Now().Add(time.Duration(p.skew.Load())).UTC().Format(http.TimeFormat))
-		return nil
+	return startTap(t, &storetap.Tap{Request: p.serve, Reply: p.setDate}, store)
+}
+
+func (p *storeProxy) serve(w http.ResponseWriter, req *http.Request, store http.Handler) {
+	if p.down.Load() && !storetap.Presigned(req) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		byHost := req.URL.Query().Has("X-Amz-Signature")
-		if p.down.Load() && !byHost {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		proxy.ServeHTTP(w, req)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	store.ServeHTTP(w, req)
+}
+
+func (p *storeProxy) setDate(resp *http.Response) {
+	resp.Header.Set("Date", time.Now().Add(time.Duration(p.skew.Load())).UTC().Format(http.TimeFormat))
 }
 
 // startWithProxies returns a cluster of three nodes, each of which leads one shard.

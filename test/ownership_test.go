@@ -4,13 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"log"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // These tests are about I13 to I15: a catalog that is a copy, or has forgotten
@@ -42,19 +39,15 @@ func (l *liar) deny(which func(*http.Request) bool) { l.denies.Store(&which) }
 func (l *liar) stop()                               { l.denies.Store(nil) }
 
 func (l *liar) front(t *testing.T, store string) string {
-	target, err := url.Parse(store)
-	check(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorLog = log.New(io.Discard, "", 0)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if denies := l.denies.Load(); denies != nil && (*denies)(req) {
-			http.NotFound(w, req)
-			return
-		}
-		proxy.ServeHTTP(w, req)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	return startTap(t, &storetap.Tap{Request: l.serve}, store)
+}
+
+func (l *liar) serve(w http.ResponseWriter, req *http.Request, store http.Handler) {
+	if denies := l.denies.Load(); denies != nil && (*denies)(req) {
+		http.NotFound(w, req)
+		return
+	}
+	store.ServeHTTP(w, req)
 }
 
 func startOwned(t *testing.T, o local.Options) (*world, *liar) {

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"regexp"
 	"strings"
@@ -19,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // alteredStore starts one node, whose store's replies pass through alter.
@@ -27,25 +25,15 @@ func alteredStore(t *testing.T, collector config.Collector, alter func(*http.Res
 	collector.TokenWindow = time.Hour
 	collector.MarkRest = 200 * time.Millisecond
 	collector.ReconcileRest = time.Second
+	tap := &storetap.Tap{Reply: alter}
+	t.Cleanup(tap.Close)
 	return enter(t, localtest.Start(t, local.Options{
 		Nodes: 1, Shards: 1,
 		Configure: func(_ int, c *config.Node) {
 			c.CacheMiB = 32
 			c.Collector = collector
 		},
-		Front: func(name, listen string) (string, error) {
-			if !strings.HasPrefix(name, "store") {
-				return "http://" + listen, nil
-			}
-			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
-			proxy.ModifyResponse = func(r *http.Response) error {
-				alter(r)
-				return nil
-			}
-			server := httptest.NewServer(proxy)
-			t.Cleanup(server.Close)
-			return server.URL, nil
-		},
+		Front: tap.Front,
 	}))
 }
 

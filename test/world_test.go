@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // timeout bounds every wait for something that should happen.
@@ -93,6 +94,15 @@ func eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatalf("waited in vain until %s", what)
 		}
 	}
+}
+
+// startTap starts a proxy for a store until the test ends, and returns its URL.
+func startTap(t testing.TB, tap *storetap.Tap, storeURL string) string {
+	t.Helper()
+	proxyURL, err := tap.Start(storeURL)
+	check(t, err)
+	t.Cleanup(tap.Close)
+	return proxyURL
 }
 
 func token() string { return ids.NewToken().String() }

@@ -3,25 +3,16 @@
 package volume_test
 
 import (
-	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
 
-func command(t *testing.T, name string, args ...string) {
-	t.Helper()
-	output, err := exec.Command(name, args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", name, err, output)
-	}
-}
-
 func mountImage(t *testing.T, image string) string {
 	dir := t.TempDir()
-	command(t, "mount", "-o", "loop", image, dir)
+	loopdisk.Mount(t, image, dir)
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
 	return dir
 }
@@ -30,8 +21,7 @@ func mountImage(t *testing.T, image string) string {
 // only in memory. The test needs root; `make power-cut` runs it.
 func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 	r := startRepository(t, 1, 1)
-	image := filepath.Join(t.TempDir(), "disk")
-	command(t, "mkfs.ext4", "-q", image, "1G")
+	image := loopdisk.Create(t, "1G")
 	h := newHostIn(t, r, mountImage(t, image))
 	v := create(t, h, "sandbox", map[string]int64{"disk": block})
 	for range 5 {
@@ -41,8 +31,7 @@ func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 		write(t, v, "disk", noise(block), 0) // a volume with no unsaved writes would be dropped
 		last, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{})
 		must(t, err)
-		cut := filepath.Join(t.TempDir(), "disk")
-		command(t, "cp", "--sparse=always", image, cut)
+		cut := loopdisk.Copy(t, image)
 
 		rebooted := &host{t: t, repository: r, dir: mountImage(t, cut)}
 		rebooted.options.BootID = "second"

@@ -5,16 +5,17 @@ package store_test
 import (
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/store/storetest"
+	"github.com/tidemark/tidemark/lab/freeport"
 )
 
 // The local store shares our reading of S3, so the suite also runs against a
@@ -27,18 +28,16 @@ func TestS3OnSeaweedFS(t *testing.T) {
 		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", "-s3.port.iceberg=0", "-s3.port.lance=0",
 		"-filer.localSocket=" + filepath.Join(dir, "filer.sock"), "-s3.localSocket=" + filepath.Join(dir, "s3.sock"),
 	}
-	var reserved []net.Listener
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		reserved, args = append(reserved, l), append(args, fmt.Sprintf("-%s=%d", flag, l.Addr().(*net.TCPAddr).Port))
-		c.URL = "http://" + l.Addr().String() // the last is S3's
+	portFlags := []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"}
+	addresses, err := freeport.Addresses(len(portFlags))
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, l := range reserved {
-		l.Close()
+	for i, flag := range portFlags {
+		_, port, _ := strings.Cut(addresses[i], ":")
+		args = append(args, fmt.Sprintf("-%s=%s", flag, port))
 	}
+	c.URL = "http://" + addresses[len(addresses)-1] // the last is S3's
 
 	weed, err := filepath.Abs("../../.tools/weed")
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -13,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/lab/bench/forest"
-	"github.com/tidemark/tidemark/lab/bench/score"
 	"github.com/tidemark/tidemark/lab/bench/worker"
+	"github.com/tidemark/tidemark/lab/latency"
 )
 
 // A Scenario prepares an event, which happens under the standard workload as
@@ -107,27 +106,13 @@ func Stampede(pins int) Scenario {
 	}
 }
 
-// spaced starts n things at even intervals, and times each from when it was due.
-func spaced(n int, within time.Duration, do func(i int) error) (times score.Histogram, failure error) {
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	began := time.Now()
-	for i := range n {
-		due := began.Add(within * time.Duration(i) / time.Duration(n))
-		time.Sleep(time.Until(due))
-		all.Go(func() {
-			err := do(i)
-			took := time.Since(due)
-			mu.Lock()
-			defer mu.Unlock()
-			times.Record(took)
-			if err != nil {
-				failure = err
-			}
-		})
-	}
-	all.Wait()
-	return times, failure
+// spaced starts n calls at even intervals, and times each from when it was due.
+func spaced(n int, within time.Duration, do func(i int) error) (latency.Histogram, error) {
+	var calls latency.Recorder
+	latency.OpenLoop(n, within, func(i int, due time.Time) {
+		calls.Record(due, do(i))
+	})
+	return calls.Times, calls.Err
 }
 
 // inLanes does n things that may each take long, a few at a time.

@@ -18,13 +18,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/latency"
 )
 
 var (
@@ -200,48 +200,33 @@ func measureBeside(ctx context.Context, name string, busy, quiet stage, host mac
 		return err
 	}
 	time.Sleep(rampUp)
-	took, failed := quiet.measure(ctx, host)
+	calls := quiet.measure(ctx, host)
 	if err := flood.Wait(); err != nil {
 		return err
 	}
-	percentile := func(p int) float64 { return took[len(took)*p/100].Seconds() * 1000 }
-	fmt.Printf("%-10s %9.1f %9.1f %7d  %s", name, percentile(50), percentile(99), failed, &answers)
+	fmt.Printf("%-10s %9.1f %9.1f %7d  %s", name, calls.Times.Millis(0.5), calls.Times.Millis(0.99), calls.Failures, &answers)
 	return nil
 }
 
-// measure returns the sorted times of pins and of AddLayers. It is an open loop, and a pin counts from when it was due.
-func (s stage) measure(ctx context.Context, m machine) (took []time.Duration, failed int) {
-	var mu sync.Mutex
-	record := func(since time.Time, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		took = append(took, time.Since(since))
+// measure starts sandboxes at a fixed rate, and times each one's Pin and AddLayers.
+func (s stage) measure(ctx context.Context, m machine) *latency.Recorder {
+	var calls latency.Recorder
+	sandboxes := int(duration.Seconds() * quietRate)
+	latency.OpenLoop(sandboxes, *duration, func(_ int, due time.Time) {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		hold, err := s.schedule(ctx, m, nil)
+		calls.Record(due, err)
 		if err != nil {
-			failed++
+			return
 		}
-	}
-	var sandboxes sync.WaitGroup
-	began := time.Now()
-	for due := began; due.Sub(began) < *duration; due = due.Add(time.Second / quietRate) {
-		time.Sleep(time.Until(due))
-		sandboxes.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-			defer cancel()
-			hold, err := s.schedule(ctx, m, nil)
-			record(due, err)
-			if err != nil {
-				return
-			}
-			defer hold.Release(ctx)
-			sent := time.Now()
-			draft, err := m.Citing(hold.ID()).AddLayers(ctx, hold.Head(), layers(1)...)
-			record(sent, err)
-			if err == nil {
-				_ = draft.Release(ctx) // the SDK goes on trying
-			}
-		})
-	}
-	sandboxes.Wait()
-	slices.Sort(took)
-	return took, failed
+		defer hold.Release(ctx)
+		sent := time.Now()
+		draft, err := m.Citing(hold.ID()).AddLayers(ctx, hold.Head(), layers(1)...)
+		calls.Record(sent, err)
+		if err == nil {
+			_ = draft.Release(ctx) // the SDK goes on trying
+		}
+	})
+	return &calls
 }

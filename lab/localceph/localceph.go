@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/lab/freeport"
 )
 
 // User owns the buckets.
@@ -47,7 +47,7 @@ func Start(ctx context.Context, dir string) (*Ceph, error) {
 }
 
 func (c *Ceph) create(ctx context.Context) error {
-	addresses, err := freeAddresses(2)
+	addresses, err := freeport.Addresses(2)
 	if err != nil {
 		return err
 	}
@@ -119,18 +119,6 @@ osd_pool_default_pg_autoscale_mode = off
 mon_data_avail_crit = 1
 paxos_propose_interval = 0.01
 `
-
-func freeAddresses(n int) (addresses []string, err error) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
-}
 
 func (c *Ceph) path(name string) string { return filepath.Join(c.dir, name) }
 

@@ -4,14 +4,12 @@ package slowstore
 
 import (
 	"io"
-	"log"
-	"net"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // Every request waits for Delay, and its body or its reply then flows at BytesPerSecond.
@@ -38,43 +36,37 @@ func (c Counts) Since(earlier Counts) Counts {
 	}
 }
 
-// A Proxy stands before one store. The zero value is ready for Front.
+// A Proxy slows the stores of one cluster. Make it with New.
 type Proxy struct {
-	server *http.Server
+	tap storetap.Tap
 
 	mu     sync.Mutex
 	counts Counts
 }
 
-// Front is a local.Options.Front.
-func (p *Proxy) Front(name, listen string) (string, error) {
-	if !strings.HasPrefix(name, "store") {
-		return "http://" + listen, nil
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	store := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
-	store.Transport = &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true}
-	store.ErrorLog = log.New(io.Discard, "", 0) // clients see the errors, and may hang up
-	store.ModifyResponse = func(reply *http.Response) error {
+// New returns a proxy that has no store yet.
+func New() *Proxy {
+	p := &Proxy{}
+	p.tap.Request = p.serve
+	p.tap.Reply = func(reply *http.Response) {
 		reply.Body = p.pace(reply.Body, &p.counts.Downloaded)
-		return nil
 	}
-	p.server = &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		aboutOneLayer := r.Method != http.MethodDelete && strings.Contains(r.URL.Path, "/layers/")
-		if r.URL.Query().Has("X-Amz-Signature") {
-			p.add(&p.counts.Requests, 1)
-		} else if aboutOneLayer {
-			p.add(&p.counts.NodeRequests, 1)
-		}
-		time.Sleep(Delay)
-		r.Body = p.pace(r.Body, &p.counts.Uploaded)
-		store.ServeHTTP(w, r)
-	})}
-	go func() { _ = p.server.Serve(listener) }() // Close ends it
-	return "http://" + listener.Addr().String(), nil
+	return p
+}
+
+// Front can be used as local.Options.Front.
+func (p *Proxy) Front(name, listen string) (string, error) { return p.tap.Front(name, listen) }
+
+func (p *Proxy) serve(w http.ResponseWriter, r *http.Request, store http.Handler) {
+	aboutOneLayer := r.Method != http.MethodDelete && strings.Contains(r.URL.Path, "/layers/")
+	if storetap.Presigned(r) {
+		p.add(&p.counts.Requests, 1)
+	} else if aboutOneLayer {
+		p.add(&p.counts.NodeRequests, 1)
+	}
+	time.Sleep(Delay)
+	r.Body = p.pace(r.Body, &p.counts.Uploaded)
+	store.ServeHTTP(w, r)
 }
 
 // Counts returns the totals so far.
@@ -84,12 +76,8 @@ func (p *Proxy) Counts() Counts {
 	return p.counts
 }
 
-// Close ends the proxy.
-func (p *Proxy) Close() {
-	if p.server != nil {
-		_ = p.server.Close()
-	}
-}
+// Close stops the proxy.
+func (p *Proxy) Close() { p.tap.Close() }
 
 func (p *Proxy) add(counter *int64, n int64) {
 	p.mu.Lock()

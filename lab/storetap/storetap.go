@@ -1,5 +1,8 @@
-// Package storetap stands before the stores of a local cluster, to count, delay
-// or spoil what hosts download, and to lose the replies to deletions.
+// Package storetap is a proxy between a local cluster and its object stores. Tests and
+// benchmarks use it to count, delay or falsify the stores' answers.
+//
+// The torture test has a proxy of its own, in lab/torture/proxy. That one buffers each
+// request so that it can deliver it late or twice, whereas this one streams large layers.
 package storetap
 
 import (
@@ -12,64 +15,88 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync/atomic"
+	"sync"
 )
 
-// A Tap is a proxy for each store. The zero value passes everything on.
-type Tap struct {
-	// Download, if it is set before the cluster starts, serves each GET of a
-	// presigned URL, and may pass it on to the store.
-	Download func(w http.ResponseWriter, r *http.Request, store http.Handler)
-	// LostDeletes is the share of deletions that the store carries out and never answers.
-	LostDeletes float64
+// A Hook serves a request in the store's place. It may pass the request on to the store.
+type Hook func(w http.ResponseWriter, r *http.Request, store http.Handler)
 
-	downloaded atomic.Int64
-	servers    []*http.Server
+// A Tap runs one proxy for each store. The zero value passes everything on unchanged.
+// Set its fields before the first proxy starts.
+type Tap struct {
+	// Download, if it is set, serves each GET of a presigned URL.
+	Download Hook
+	// LostDeletes is the share of batch deletions that the store carries out and never answers.
+	LostDeletes float64
+	// Request, if it is set, serves all other requests.
+	Request Hook
+	// Reply, if it is set, may change each of the store's replies.
+	Reply func(*http.Response)
+
+	mu      sync.Mutex
+	servers []*http.Server
 }
 
-// Front is a local.Options.Front.
+// Presigned reports whether a request has its signature in the URL, as a host's requests do.
+func Presigned(r *http.Request) bool { return r.URL.Query().Has("X-Amz-Signature") }
+
+// Front can be used as local.Options.Front. It starts a proxy for each store, and none for a node.
 func (t *Tap) Front(name, listen string) (string, error) {
 	if !strings.HasPrefix(name, "store") {
 		return "http://" + listen, nil
+	}
+	return t.Start("http://" + listen)
+}
+
+// Start starts a proxy for the store at a URL, and returns the proxy's URL.
+func (t *Tap) Start(storeURL string) (string, error) {
+	target, err := url.Parse(storeURL)
+	if err != nil {
+		return "", err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
-	store := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
-	store.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	store := httputil.NewSingleHostReverseProxy(target)
+	store.Transport = &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true}
 	store.ErrorLog = log.New(io.Discard, "", 0) // clients see the errors, and may hang up
-	store.ModifyResponse = func(resp *http.Response) error {
-		if isDownload(resp.Request) {
-			t.downloaded.Add(max(0, resp.ContentLength))
+	store.ModifyResponse = func(reply *http.Response) error {
+		if t.Reply != nil {
+			t.Reply(reply)
 		}
 		return nil
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case t.Download != nil && isDownload(r):
-			t.Download(w, r, store)
-		case r.Method == http.MethodPost && r.URL.Query().Has("delete") && rand.Float64() < t.LostDeletes:
-			store.ServeHTTP(httptest.NewRecorder(), r)
-			<-r.Context().Done()
-		default:
-			store.ServeHTTP(w, r)
-		}
+		t.serve(w, r, store)
 	})}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.servers = append(t.servers, server)
 	go func() { _ = server.Serve(listener) }() // Close ends it
 	return "http://" + listener.Addr().String(), nil
 }
 
-func isDownload(r *http.Request) bool {
-	return r.Method == http.MethodGet && r.URL.Query().Has("X-Amz-Signature")
+func (t *Tap) serve(w http.ResponseWriter, r *http.Request, store http.Handler) {
+	isDownload := r.Method == http.MethodGet && Presigned(r)
+	isBatchDelete := r.Method == http.MethodPost && r.URL.Query().Has("delete")
+	switch {
+	case isDownload && t.Download != nil:
+		t.Download(w, r, store)
+	case isBatchDelete && rand.Float64() < t.LostDeletes:
+		store.ServeHTTP(httptest.NewRecorder(), r)
+		<-r.Context().Done()
+	case t.Request != nil:
+		t.Request(w, r, store)
+	default:
+		store.ServeHTTP(w, r)
+	}
 }
 
-// Downloaded returns how many bytes the stores have begun to send to hosts.
-func (t *Tap) Downloaded() int64 { return t.downloaded.Load() }
-
-// Close ends the proxies.
+// Close stops the proxies.
 func (t *Tap) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, server := range t.servers {
 		_ = server.Close()
 	}

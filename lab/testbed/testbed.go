@@ -63,14 +63,14 @@ type Testbed struct {
 	Options
 	Dir     string
 	Cluster *local.Cluster
-	Store   slowstore.Proxy
+	Store   *slowstore.Proxy
 
 	names atomic.Int64
 }
 
 // Start starts the cluster.
 func Start(ctx context.Context, o Options) (_ *Testbed, err error) {
-	t := &Testbed{Options: o}
+	t := &Testbed{Options: o, Store: slowstore.New()}
 	for _, path := range []*string{&t.Binary, &t.Image} {
 		*path, err = filepath.Abs(*path)
 		if err != nil {

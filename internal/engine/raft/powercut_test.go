@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
 const (
@@ -102,10 +103,9 @@ func newRack(t *testing.T, features string, replicas int) *rack {
 	for range replicas {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		r.must(err)
-		m := &machine{URL: "http://" + listener.Addr().String(), Disk: t.TempDir(), image: filepath.Join(t.TempDir(), "image")}
+		m := &machine{URL: "http://" + listener.Addr().String(), Disk: t.TempDir(), image: loopdisk.Create(t, "2G", "-O", features)}
 		m.listener, err = listener.File()
 		r.must(errors.Join(err, listener.Close()))
-		r.command("mkfs.ext4", "-q", "-O", features, m.image, "2G")
 		r.boot(m)
 		t.Cleanup(func() {
 			r.kill([]*machine{m})
@@ -121,19 +121,11 @@ func newRack(t *testing.T, features string, replicas int) *rack {
 	return r
 }
 
-func (r *rack) command(words ...string) {
-	r.Helper()
-	out, err := exec.Command(words[0], words[1:]...).CombinedOutput()
-	if err != nil {
-		r.Fatalf("%v: %v\n%s", words, err, out)
-	}
-}
-
 func (r *rack) boot(m *machine) {
 	var err error
 	m.Marks, err = os.MkdirTemp(defaults.marksUnder, "tidemark-test-")
 	r.must(err)
-	r.command("mount", "-o", "loop", m.image, m.Disk)
+	loopdisk.Mount(r, m.image, m.Disk)
 }
 
 // cutPower leaves a machine with what its kernel had written to the device, and boots it.
@@ -143,15 +135,9 @@ func (r *rack) cutPower(m *machine) {
 	disk, err := os.Open(m.Disk)
 	r.must(err)
 	r.must(errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, withoutFlush), disk.Close()))
-	r.command("cp", "--sparse=always", m.image, m.image+".cut")
-	r.must(errors.Join(unix.Unmount(m.Disk, unix.MNT_DETACH), os.Rename(m.image+".cut", m.image), os.RemoveAll(m.Marks)))
-	check := exec.Command("e2fsck", "-fy", m.image)
-	out, _ := check.CombinedOutput() // its exit code says more
-	r.Logf("e2fsck on %s:\n%s", m.URL, out)
-	const repaired = 1
-	if code := check.ProcessState.ExitCode(); code != 0 && code != repaired {
-		r.Fatalf("e2fsck ended with %d", code)
-	}
+	copied := loopdisk.Copy(r, m.image)
+	r.must(errors.Join(unix.Unmount(m.Disk, unix.MNT_DETACH), os.Rename(copied, m.image), os.RemoveAll(m.Marks)))
+	loopdisk.Repair(r, m.image)
 	r.boot(m)
 }
 

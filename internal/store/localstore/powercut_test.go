@@ -9,16 +9,17 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
 // TestPowerCut runs the store under load on a loop device and kills it. A copy
@@ -28,8 +29,7 @@ func TestPowerCut(t *testing.T) {
 	for _, features := range []string{"has_journal", "^has_journal"} {
 		for _, writers := range []int{2, 64} { // commits of one record, and of many
 			t.Run(fmt.Sprint(features, "/", writers), func(t *testing.T) {
-				image := filepath.Join(t.TempDir(), "disk")
-				run(t, "mkfs.ext4", "-q", "-i", "8192", "-O", features, image, "4G")
+				image := loopdisk.Create(t, "4G", "-i", "8192", "-O", features)
 				cluster, bucket := startOn(t, image)
 
 				// The first kill is not a power cut. It leaves names that were never synced.
@@ -62,8 +62,7 @@ func TestPowerCutAmidCheckpoints(t *testing.T) {
 	for _, features := range []string{"has_journal", "^has_journal"} {
 		t.Run(features, func(t *testing.T) {
 			t.Parallel()
-			image := filepath.Join(t.TempDir(), "disk")
-			run(t, "mkfs.ext4", "-q", "-i", "8192", "-O", features, image, "4G")
+			image := loopdisk.Create(t, "4G", "-i", "8192", "-O", features)
 			cluster, bucket := startOn(t, image)
 			w := &workload{bucket: bucket, pause: 50 * time.Millisecond, length: 130 * time.Second}
 			w.runAndKill(cluster.Stores()[0], 8)
@@ -84,22 +83,10 @@ func restart(t *testing.T, p *local.Process) {
 
 // cut starts a store on a repaired copy of an image.
 func cut(t *testing.T, image string) (string, *local.Cluster, store.Bucket) {
-	run(t, "cp", "--sparse=always", image, image+".cut")
-	image += ".cut"
-	if out, err := exec.Command("e2fsck", "-fy", image).CombinedOutput(); err != nil {
-		if exit := new(*exec.ExitError); !errors.As(err, exit) || (*exit).ExitCode() != 1 { // 1 is "repaired"
-			t.Fatalf("e2fsck: %v\n%s", err, out)
-		}
-	}
+	image = loopdisk.Copy(t, image)
+	loopdisk.Repair(t, image)
 	cluster, bucket := startOn(t, image)
 	return image, cluster, bucket
-}
-
-func run(t *testing.T, command ...string) {
-	t.Helper()
-	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, out)
-	}
 }
 
 // startOn starts a store whose data, and nothing else, is on a disk image.
@@ -110,8 +97,12 @@ func startOn(t *testing.T, image string) (*local.Cluster, store.Bucket) {
 		t.Fatal(err)
 	}
 	data := filepath.Join(dir, "store1")
-	run(t, "mount", "-o", "loop", image, data)
-	t.Cleanup(func() { run(t, "umount", data) })
+	loopdisk.Mount(t, image, data)
+	t.Cleanup(func() {
+		if err := syscall.Unmount(data, 0); err != nil {
+			t.Error("unmount:", err)
+		}
+	})
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
 	bucket, err := store.NewS3(cluster.Buckets()[0])
 	if err != nil {
@@ -213,8 +204,7 @@ func (w *workload) check(t *testing.T) {
 
 // TestPowerCutOnAFullDisk fills a disk with small objects, and so with the log.
 func TestPowerCutOnAFullDisk(t *testing.T) {
-	image := filepath.Join(t.TempDir(), "disk")
-	run(t, "mkfs.ext4", "-q", "-i", "4096", image, "64M")
+	image := loopdisk.Create(t, "64M", "-i", "4096")
 	cluster, bucket := startOn(t, image)
 	w := &workload{bucket: bucket}
 	write := func() error {

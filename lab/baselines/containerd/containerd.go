@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/containerd/containerd/v2/core/content"
@@ -28,7 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/lab/bench/score"
+	"github.com/tidemark/tidemark/lab/latency"
 )
 
 const (
@@ -87,9 +86,9 @@ func Measure(ctx context.Context, dir string, layers int) (Result, error) {
 	}
 	r := Result{Layers: len(c.heads) * depth}
 	idle, err := c.holdDuring(ctx, func() error { clock.Sleep(ctx, calm); return ctx.Err() })
-	var busy score.Histogram
+	var busy latency.Histogram
 	for i := 0; i < collections && err == nil; i++ {
-		var during score.Histogram
+		var during latency.Histogram
 		during, err = c.holdDuring(ctx, func() error { return cmp.Or(c.collect(ctx, i, &r), ctx.Err()) })
 		busy.Merge(during)
 	}
@@ -167,8 +166,8 @@ func (c *catalog) collect(ctx context.Context, chain int, r *Result) error {
 }
 
 // holdDuring times the holds that fall due while something happens, each from when it was due.
-func (c *catalog) holdDuring(ctx context.Context, happen func() error) (latency score.Histogram, _ error) {
-	var mu sync.Mutex
+func (c *catalog) holdDuring(ctx context.Context, happen func() error) (latency.Histogram, error) {
+	var holds latency.Recorder
 	var work errgroup.Group
 	over := make(chan struct{})
 	work.Go(func() error {
@@ -179,7 +178,7 @@ func (c *catalog) holdDuring(ctx context.Context, happen func() error) (latency 
 		select {
 		case <-over:
 			err := work.Wait()
-			return latency, err
+			return holds.Times, err
 		case <-time.After(time.Until(due)):
 		}
 		from := due
@@ -188,9 +187,7 @@ func (c *catalog) holdDuring(ctx context.Context, happen func() error) (latency 
 			if err != nil {
 				return err
 			}
-			mu.Lock()
-			latency.Record(time.Since(from))
-			mu.Unlock()
+			holds.Record(from, nil)
 			return metadata.NewLeaseManager(c.DB).Delete(ctx, lease)
 		})
 	}

@@ -5,21 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func TestQuantilesAreCloseAndNeverLow(t *testing.T) {
-	var odd, even Histogram
-	for i := 1; i <= 10_000; i += 2 {
-		odd.Record(time.Duration(i) * time.Millisecond)
-		even.Record(time.Duration(i+1) * time.Millisecond)
-	}
-	odd.Merge(even)
-	for q, want := range map[float64]time.Duration{0.5: 5 * time.Second, 0.99: 9900 * time.Millisecond, 1: 10 * time.Second} {
-		if got := odd.Quantile(q); got < want || got > want+want/125 {
-			t.Errorf("quantile %v is %v, not %v", q, got, want)
-		}
-	}
-}
+	"github.com/tidemark/tidemark/lab/latency"
+)
 
 // healthy returns a minute at 1,000 references a second, changed by spoil.
 func healthy(spoil func(second int, t *Tally)) Timeline {
@@ -66,7 +54,7 @@ func TestEachLimitAloneFailsARate(t *testing.T) {
 }
 
 func TestReclamationMustHaveBeenSeen(t *testing.T) {
-	blind := healthy(func(_ int, t *Tally) { t.Times[Reclaim] = Histogram{} })
+	blind := healthy(func(_ int, t *Tally) { t.Times[Reclaim] = latency.Histogram{} })
 	if v := blind.Conclude(1000, judged, true); v.Held {
 		t.Errorf("got %+v", v)
 	}

@@ -1,6 +1,12 @@
+// Package score keeps what the benchmark's workers saw in each second, and decides whether
+// the cluster sustained a rate. It does no I/O.
 package score
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/lab/latency"
+)
 
 // A Counter names one of a Tally's counts.
 type Counter int
@@ -52,7 +58,7 @@ const (
 // A Tally is what happened in some time.
 type Tally struct {
 	Counts [counters]int64
-	Times  [timers]Histogram
+	Times  [timers]latency.Histogram
 	// Slowest has each shard's slowest pin, which is how long the shard stalled.
 	// An add may be forwarded, and so says less about any one shard.
 	Slowest []time.Duration `json:",omitempty"`

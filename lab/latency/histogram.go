@@ -1,6 +1,6 @@
-// Package score keeps what the workers saw, second by second, and judges
-// whether a rate was held. It does no I/O.
-package score
+// Package latency has what the load generators share: an open loop that starts calls on
+// time however slow the answers are, and a histogram of how long the calls took.
+package latency
 
 import (
 	"maps"
@@ -13,8 +13,9 @@ import (
 // significantBits keeps a recorded value within 0.8% of the true one.
 const significantBits = 8
 
-// A Histogram counts durations in HDR buckets, each named by its highest value
-// in microseconds. It is sparse, because a run keeps several for every second.
+// A Histogram counts durations in buckets that grow with the value, as an HDR histogram does.
+// A bucket's key is its highest value in microseconds. It is a map and not an array because a
+// run keeps several histograms for every second, and most of their buckets are empty.
 type Histogram map[uint32]uint32
 
 // Record counts one duration. It rounds up, so a limit is never met by rounding.
