@@ -45,7 +45,8 @@ func (s summary) String() string {
 
 func (o options) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, o.tidemark, slices.Concat(args, o.bench)...)
-	cmd.Stderr, cmd.Cancel = os.Stderr, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.Stderr = os.Stderr
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd
 }
 
@@ -69,7 +70,8 @@ func (o options) runBench(ctx context.Context, clusterFile string) (summary, err
 		Cores: float64(int(10*r.MachineCPU/max(r.Over, 1))) / 10,
 	}
 	if r.Search != nil {
-		s.NotHeldAt, s.Steps = r.NotHeldAt, describe(r.Steps)
+		s.NotHeldAt = r.NotHeldAt
+		s.Steps = describe(r.Steps)
 	}
 	return s, nil
 }

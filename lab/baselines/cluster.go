@@ -30,17 +30,21 @@ func (o options) runCluster(ctx context.Context, system string) (summary, error)
 	for i := range o.stores {
 		objects, err := os.MkdirTemp(o.scratch, "tidemark-peer-")
 		defer os.RemoveAll(objects)
-		if err = errors.Join(err, os.Symlink(objects, filepath.Join(dir, fmt.Sprint("store", i+1)))); err != nil {
+		err = errors.Join(err, os.Symlink(objects, filepath.Join(dir, fmt.Sprint("store", i+1))))
+		if err != nil {
 			return summary{}, err
 		}
 	}
 	shape := local.Options{Binary: o.tidemark, Dir: dir, Engine: system, Stores: o.stores, Shards: o.shards,
 		Configure: func(_ int, c *config.Node) { // as docs/evidence/workload.md asks
-			c.Testing.Filler, c.Collector.TokenWindow, c.Collector.MarkRest = true, worker.Standard().TokenWindow, 0
+			c.Testing.Filler = true
+			c.Collector.TokenWindow = worker.Standard().TokenWindow
+			c.Collector.MarkRest = 0
 			c.CacheMiB = 4096 // so that the rows fit, as they do in PostgreSQL's buffers
 		}}
 	if system == "plain" {
-		shape.Engine, shape.StoresOnly = config.EnginePostgres, true
+		shape.Engine = config.EnginePostgres
+		shape.StoresOnly = true
 	}
 	cluster, err := local.Start(ctx, shape)
 	if err != nil {
@@ -66,7 +70,8 @@ func (o options) runPlain(ctx context.Context, cluster *local.Cluster) (summary,
 		return summary{}, err
 	}
 	defer listener.Close()
-	file, path := cluster.File(), cluster.Path()+".plain"
+	file := cluster.File()
+	path := cluster.Path() + ".plain"
 	file.Nodes = []clusterfile.Node{{URL: "http://" + listener.Addr().String()}}
 	if err := file.Save(path); err != nil {
 		return summary{}, err

@@ -59,7 +59,9 @@ func mustRun(t *testing.T, o Options) *Record {
 
 func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	o := small(t)
-	o.Local.Stores, o.Local.Shards, o.Scenario = 2, 2, Deep(1)
+	o.Local.Stores = 2
+	o.Local.Shards = 2
+	o.Scenario = Deep(1)
 	o.Workload.Clients = o.Workload.Holders
 	o.Workload.HotShare = 0.2
 	o.Workload.HotByName = true
@@ -122,7 +124,9 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 		mustRun(t, o) // deletes snapshots that later runs must avoid
 	}
 
-	o.Scenario, o.Parts, o.StartAt = nil, 2, time.Now().Add(20*time.Second)
+	o.Scenario = nil
+	o.Parts = 2
+	o.StartAt = time.Now().Add(20 * time.Second)
 	paths := []string{filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")}
 	requests := make([]int64, len(paths))
 	var parts sync.WaitGroup
@@ -133,7 +137,8 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 		parts.Go(func() {
 			record, err := Run(t.Context(), part)
 			if err == nil {
-				requests[i], err = record.Result.Requests, record.Save(path)
+				requests[i] = record.Result.Requests
+				err = record.Save(path)
 			}
 			if err != nil {
 				t.Error(err)

@@ -66,7 +66,7 @@ func usage(pids []int) (cpu float64, peak int64) {
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ := p.Stat()
 			status, _ := p.NewStatus()
-			cpu = cpu + stat.CPUTime()
+			cpu += stat.CPUTime()
 			peak = max(peak, int64(status.VmHWM))
 		}
 	}

@@ -158,7 +158,8 @@ func (r *run) conclude(record *Record, steps []step) {
 	}
 	record.Span = headline.span
 	result.Verdict = r.verdict(headline)
-	result.Catalog, result.Cost = headline.before.catalogUntil(headline.after), r.cost(headline)
+	result.Catalog = headline.before.catalogUntil(headline.after)
+	result.Cost = r.cost(headline)
 }
 
 // verdict is the last word on a step. A short one may end before any garbage is made.

@@ -107,7 +107,8 @@ func (r *run) try(rate float64, long bool) step {
 	length := max(1, int(r.Duration.Seconds())/shortPart)
 	if long {
 		// The lead gives releases and deletions time to reach the new rate.
-		lead, length = int(r.Workload.LiveFor.Min.Seconds()), max(3, int(r.Duration.Seconds())/longPart)
+		lead = int(r.Workload.LiveFor.Min.Seconds())
+		length = max(3, int(r.Duration.Seconds())/longPart)
 	}
 	r.fleet.order(worker.Pace{Rate: rate, KeepPace: long})
 	from := r.fleet.now() + 1 + lead

@@ -34,7 +34,10 @@ func TestSearchEndsWithinFivePercent(t *testing.T) {
 
 func TestOneStallDoesNotHalveTheCapacity(t *testing.T) {
 	steps := 0
-	got, _ := simulate(func(rate float64, _ bool) bool { steps++; return rate <= 8000 && steps != 2 })
+	got, _ := simulate(func(rate float64, _ bool) bool {
+		steps++
+		return rate <= 8000 && steps != 2
+	})
 	if got*resolution < 8000 {
 		t.Errorf("found %v", got)
 	}

@@ -35,7 +35,8 @@ func blockNext(s block, emit step[block]) {
 	}
 	if s.forces[0].copied {
 		_, n.blockRows = n.forces.take()
-		n.found, n.recorded = 0, 0
+		n.found = 0
+		n.recorded = 0
 		switch {
 		case is("skipFixedNumber"):
 			n.block++
@@ -46,7 +47,8 @@ func blockNext(s block, emit step[block]) {
 	}
 	if number := int(s.block*blockSize + s.used); s.used < blockSize {
 		v := ""
-		n.used, n.given = s.used+1, s.given|1<<number
+		n.used = s.used + 1
+		n.given = s.given | 1<<number
 		if n.given == s.given {
 			v = givenTwice
 		}

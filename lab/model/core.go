@@ -148,7 +148,8 @@ func (s core) shardEvents(commit step[core]) {
 	if n := s; !s.fenced {
 		n.fenced = true
 		if is("fenceDoesNotRefuse") {
-			n.ref[1], n.ref[2] = false, false
+			n.ref[1] = false
+			n.ref[2] = false
 		}
 		commit("fence", 0, false, n, "")
 	}
@@ -176,7 +177,9 @@ func (s core) layerEvents(do, commit step[core]) {
 		}
 		n = s
 		if l.checked && (i == 0 || s.l[i-1].state == sealed) && (l.state == open || is("sealBlind")) {
-			n.l[i].state, n.l[i].checked, n.l[i].wasSealed = sealed, false, is("uncondemn")
+			n.l[i].state = sealed
+			n.l[i].checked = false
+			n.l[i].wasSealed = is("uncondemn")
 			commit("seal", i, false, n, "")
 		}
 		if s.usable(i) && !s.referenced(i) {
@@ -192,7 +195,8 @@ func (s core) layerEvents(do, commit step[core]) {
 		// Any layer may be proposed at any time: the mark is never trusted.
 		n = s
 		if s.usable(i) && (!s.referenced(i) || int(s.marked) == i+1) {
-			n.l[i].state, n.l[i].checked = condemned, l.checked && is("sealBlind")
+			n.l[i].state = condemned
+			n.l[i].checked = l.checked && is("sealBlind")
 			commit("condemn", i, true, n, "")
 		}
 		childless := !s.hasDyingChild(i) || is("parentEarly")
@@ -222,7 +226,8 @@ func (s core) layerEvents(do, commit step[core]) {
 		// A listing may be stale, so adoption does not need the object to exist.
 		n = s
 		if l.state >= deleted && !is("noReconciler") {
-			n.l[i].state, n.l[i].orphan = condemned, !is("strayCountsAsChild")
+			n.l[i].state = condemned
+			n.l[i].orphan = !is("strayCountsAsChild")
 			commit("adopt", i, l.object, n, "")
 		}
 	}

@@ -235,7 +235,10 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 			sh.write(s, i, emit)
 			continue
 		case elected && r.term <= c.term && !(r.shuns && c.odd && !is("removedMayLead")):
-			me.log, me.acked, me.knows, name = c.log, r.acked|c.log&(3<<(2*k)), r.knows || c.knows, "follow"
+			me.log = c.log
+			me.acked = r.acked | c.log&(3<<(2*k))
+			me.knows = r.knows || c.knows
+			name = "follow"
 			if sh.newcomer && r.odd && (k == 0 || is("anyLeaderWelcomes")) {
 				n.followed |= c.runs
 			}
@@ -278,7 +281,8 @@ func (sh shape) write(s gate, i int, emit step[gate]) {
 
 func (s *gate) append(i int, e entries) {
 	r := &s.replicas[i]
-	r.log, r.acked = r.log|e, r.acked|e
+	r.log = r.log | e
+	r.acked = r.acked | e
 	if r.knows {
 		s.informed |= e
 	}
@@ -348,7 +352,8 @@ func (sh shape) tidy(s gate) gate {
 	}
 	for i := range sh.replicas {
 		r := &s.replicas[i]
-		r.voted, r.acked = r.voted&electing, r.acked&pending
+		r.voted = r.voted & electing
+		r.acked = r.acked & pending
 		if s.position(r.log) >= r.floor {
 			r.floor = 0
 		}

@@ -37,7 +37,9 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 	for _, log := range logs {
 		n := s
 		old := &n.replicas[i]
-		old.log, old.term, old.knows = log, s.position(log)/2, log&s.informed != 0
+		old.log = log
+		old.term = s.position(log) / 2
+		old.knows = log&s.informed != 0
 		if s.position(log) <= s.position(r.log) && (log == r.log || s.written(log)) && sh.survives(&n) {
 			emit("forget", 0, false, n, "")
 		}
@@ -104,7 +106,9 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 		}
 		commits := me.barrier&s.counted&(2<<(2*k)) != 0 ||
 			sh.majority(&s, leader.knows, func(r replica) bool { return r.restart == 0 && r.term == leader.term })
-		if n, violation := s, ""; commits || is("welcomeWithoutCommit") {
+		if commits || is("welcomeWithoutCommit") {
+			n := s
+			violation := ""
 			n.welcomed |= leader.runs
 			if s.followed&leader.runs != 0 {
 				violation = remembered
@@ -133,7 +137,8 @@ func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 			p.term = max(p.term, sh.startTerm(&n, newList, p.floor))
 			sh.admit(&n, i, p)
 			emit("muster", 0, true, n, "")
-		} else if n.replicas[i].floor = p.floor; ok && p.floor < me.floor {
+		} else if ok && p.floor < me.floor {
+			n.replicas[i].floor = p.floor
 			emit("lowerFloor", 0, true, n, "")
 		}
 	}
@@ -167,7 +172,8 @@ func (sh shape) askOne(s gate, i int, emit step[gate]) {
 	for j, r := range s.replicas[:sh.replicas] {
 		if n := s; r.told&(1<<number) == 0 {
 			p := &n.polls[number]
-			p.term, p.floor = max(p.term, r.term+1), max(p.floor, s.position(r.log))
+			p.term = max(p.term, r.term+1)
+			p.floor = max(p.floor, s.position(r.log))
 			n.replicas[j].told = r.told | 1<<number
 			all = false
 			emit("tell", int(number), true, n, "")

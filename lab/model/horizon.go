@@ -133,8 +133,10 @@ func (s *horizon) catchUp() {
 
 func horizonNext(s horizon, emit step[horizon]) {
 	// Time passes fairly only with traffic, so that a busy shard must catch up too.
-	if n := s; n.pass() {
-		emit("tick", 0, !s.down && s.ticks[0].prompt, n, "")
+	later := s
+	withinBound := later.pass()
+	if withinBound {
+		emit("tick", 0, !s.down && s.ticks[0].prompt, later, "")
 	}
 	for _, skew := range []int8{0, -wild, wild} {
 		n := s
@@ -185,7 +187,11 @@ func (s horizon) followToken(emit step[horizon]) {
 		return
 	case below && t.right && t.age < window:
 		v = "a young token expired"
-	case n.accept(-t.age):
+	default:
+		accepted := n.accept(-t.age)
+		if !accepted {
+			break
+		}
 		if t.executed {
 			v = "executed twice"
 		}

@@ -136,9 +136,12 @@ func (s *refence) coordinate(do taker) {
 	s.turn++
 	if t.from != t.to {
 		s.tell(t)
-	} else if s.heard[t.from]++; t.from == 2 {
-		s.task[2] = true
-		s.known = s.known || s.hold[2] && is("holdersOnlyInAPass")
+	} else {
+		s.heard[t.from]++
+		if t.from == 2 {
+			s.task[2] = true
+			s.known = s.known || s.hold[2] && is("holdersOnlyInAPass")
+		}
 	}
 	if int(s.turn) == len(turns) {
 		s.sendFinishes()
@@ -161,7 +164,8 @@ func (s *refence) passSteps(i int, do taker) {
 		s.known = true
 		do("choreTellsHolder", i, true)
 	}
-	if s.finished(i) {
+	if s.finish[i] {
+		s.deliverFinish(i)
 		do("finish", i, true)
 	}
 }
@@ -172,7 +176,8 @@ func (s *refence) tell(t turn) {
 	}
 	s.fenced[t.to] = true
 	if t.to == 0 {
-		s.known, s.driving = true, !is("toldNotDriven")
+		s.known = true
+		s.driving = !is("toldNotDriven")
 	}
 }
 

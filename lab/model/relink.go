@@ -113,7 +113,9 @@ func (o *chainRows) whole() bool {
 }
 
 func (o *chainShard) newToken() {
-	o.token, o.revived, o.pinned = o.issued+1, false, 0
+	o.token = o.issued + 1
+	o.revived = false
+	o.pinned = 0
 	if o.token == 0 {
 		panic("the model has run out of tokens")
 	}
@@ -131,7 +133,10 @@ func (o *chainRows) pin(t tokens) {
 	}
 }
 
-func (o *chainRows) unpin(t tokens) { o.held, o.spent = o.held&^t, o.spent|o.held&t }
+func (o *chainRows) unpin(t tokens) {
+	o.spent |= o.held & t
+	o.held &^= t
+}
 
 func (s *relink) violation() string {
 	rows := true
@@ -192,7 +197,8 @@ func (s *relink) force() int {
 	o.passing = false
 	o.answer = pinAnswer{}
 	o.stalled = pinAnswer{}
-	o.paused, o.unscanned = !is("forcedCollects"), !is("noWalk")
+	o.paused = !is("forcedCollects")
+	o.unscanned = !is("noWalk")
 	o.revived = o.linked() && !is("revivedKeepsToken")
 	s.forced(i)
 	return i
@@ -200,7 +206,8 @@ func (s *relink) force() int {
 
 func (s *relink) grant(i int) {
 	o := &s.on[i]
-	o.ref, o.owed = true, s.promised(i) || !s.doubt
+	o.ref = true
+	o.owed = s.promised(i) || !s.doubt
 	o.wanted = o.wanted || o.owed
 }
 
@@ -314,14 +321,16 @@ func (s *relink) linkSteps(i int, do taker) {
 		o.pinned = o.token
 		do("answerPin", i, false)
 	}
-	for k, t := 0, tokens(1); o.issued&t != 0; k, t = k+1, t<<1 {
+	for k := 0; o.issued>>k&1 != 0; k++ {
+		t := tokens(1) << k
 		parent.pin(t)
 		do("pinToken", k, o.link == dying && o.token == t)
 		if o.release&t != 0 {
 			parent.unpin(t)
 			do("releaseToken", k, true)
 		}
-		if s.disown(i, t) {
+		acted := s.disown(i, t)
+		if acted {
 			do("choreDisowns", k, true)
 		}
 	}
@@ -378,7 +387,8 @@ func (s *relink) passSteps(i int, do taker) {
 		s.apply(i, &o.stalled)
 		do("applyStalled", i, true)
 	}
-	if s.finished(i) {
+	if s.finish[i] {
+		s.deliverFinish(i)
 		do("finish", i, true)
 	}
 }

@@ -120,12 +120,15 @@ func (s *prepareAgain) userSteps(do taker) {
 				s.open = 0
 				s.agreed = 0
 			}
-			s.names[i], s.kept[i] = true, s.recovered()
+			s.names[i] = true
+			s.kept[i] = s.recovered()
 			do("setName", i, false)
 		}
 	}
 	if s.published && !s.named() && s.open == 0 && s.namings > 0 {
-		s.namings, s.issued, s.open = s.namings-1, s.issued+1, s.issued+1
+		s.namings--
+		s.issued++
+		s.open = s.issued
 		do("issue", int(s.open), false)
 	}
 	for t := uint8(1); t <= s.issued; t++ {
@@ -173,7 +176,8 @@ func (s *prepareAgain) passSteps(do taker) {
 	s.end(1)
 	do("pass", 1, true)
 	for i := range 2 {
-		if s.finished(i) {
+		if s.finish[i] {
+			s.deliverFinish(i)
 			do("finish", i, true)
 		}
 	}
@@ -194,7 +198,8 @@ func (s *prepareAgain) stepOfShard0() {
 		}
 		switch {
 		case found && !is("noRestamp"):
-			s.at, s.fresh = toPrepare, s.freshIntent()
+			s.at = toPrepare
+			s.fresh = s.freshIntent()
 		case s.at == toScan && is("scanByName"):
 			s.at = toScanOn
 		default:

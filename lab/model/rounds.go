@@ -113,12 +113,8 @@ func (r *rounds) sendFinishes() {
 	r.heard = [3]uint8{}
 }
 
-// finished delivers a finish, if there is one.
-func (r *rounds) finished(i int) bool {
-	sent := r.finish[i]
-	if sent {
-		r.finish[i] = false
-		r.recovering[i] = false
-	}
-	return sent
+// deliverFinish ends a shard's recovery, as the coordinator's message tells it to.
+func (r *rounds) deliverFinish(i int) {
+	r.finish[i] = false
+	r.recovering[i] = false
 }

@@ -60,10 +60,13 @@ func (b *bucket) has(id ids.Layer) bool {
 // put is create-only.
 func (b *bucket) put(l *layer, intact bool) {
 	if o := objectOf(l.id); !b.has(l.id) {
-		o.Size, o.Written, o.intact = l.spec.Size, dawn.Add(b.w.now).UnixMilli(), intact
+		o.Size = l.spec.Size
+		o.Written = dawn.Add(b.w.now).UnixMilli()
+		o.intact = intact
 		b.objects.Set(o)
 		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
-		if w := b.w; l.deleteConfirmed && w.reach(putAfterDelete) {
+		if w := b.w; l.deleteConfirmed {
+			w.reach(putAfterDelete)
 			// An adopted orphan's row is unusual and short-lived, so look at it.
 			w.client(w.upTo(min(2*w.pace, maxLate)), func() { w.once(w.check(l.id.Shard)) })
 		}
@@ -211,7 +214,8 @@ func (b *bucket) listable() *btree.BTreeG[object] {
 // List waits and fails less often than the other calls, because a pass makes
 // one for each spread.
 func (b *bucket) List(_ context.Context, after ids.Layer, hashPrefix int) (listed []store.Listed, more bool, err error) {
-	w, limit := b.w, b.w.mix.Sizes.Batch
+	w := b.w
+	limit := b.w.mix.Sizes.Batch
 	b.listable().Ascend(object{hashPrefix: hashPrefix, Listed: store.Listed{ID: ids.Layer{Shard: after.Shard, Serial: after.Serial + 1}}}, func(o object) bool {
 		if o.ID.Shard != after.Shard || o.hashPrefix != hashPrefix {
 			return false

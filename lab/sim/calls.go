@@ -53,7 +53,8 @@ func (w *world) register(h *holder) clientCall {
 		switch {
 		case !w.expect("RegisterHost", err):
 		case h.name == "":
-			h.name, w.oracle.holders = reply.Holder, append(w.oracle.holders, h)
+			h.name = reply.Holder
+			w.oracle.holders = append(w.oracle.holders, h)
 		case h.name != reply.Holder:
 			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
 		}
@@ -156,11 +157,11 @@ func (w *world) pauseCollector(shard ids.Shard) clientCall {
 func (w *world) resumeCollector(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
 		b := &w.oracle.brakes[shard]
-		b.resuming = b.resuming + 1
+		b.resuming++
 		b.since = 0
 		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
 		if err == nil {
-			b.resuming = b.resuming - 1
+			b.resuming--
 			b.resumed = moment(w.step)
 		}
 		return err

@@ -173,7 +173,9 @@ func (w *world) grant(r request) *request {
 	if r.holder == nil {
 		r.holder = w.anyHolder()
 	}
-	if sent := w.newRequest(r); w.try(sent.clientCall(w)) {
+	sent := w.newRequest(r)
+	granted := w.try(sent.clientCall(w))
+	if granted {
 		return sent
 	}
 	return nil

@@ -261,7 +261,8 @@ func (w *world) loseRecord() {
 func (w *world) meddle() {
 	for range 1 + w.rand.IntN(6) {
 		for shard := range ids.Shard(len(w.shards)) {
-			if w.takeOver(shard) {
+			owns := w.takeOver(shard)
+			if owns {
 				w.acceptLoss(shard)
 				w.once(w.resumeCollector(shard))
 			}

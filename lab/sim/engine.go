@@ -106,7 +106,9 @@ func (r *replica) read() {
 }
 
 func (r *replica) readFails() bool {
-	return r.w.chance(r.w.faults.ReadFails) && r.w.reach(readFailed)
+	fails := r.w.chance(r.w.faults.ReadFails)
+	r.w.reachIf(fails, readFailed)
+	return fails
 }
 
 func (r *replica) Get(key []byte) ([]byte, bool, error) {

@@ -49,7 +49,8 @@ func (w *world) insist(clientCalls ...clientCall) {
 			await(&w.scheduler, func(done func(bool)) {
 				for _, e := range clientCalls {
 					w.spawn("client", 0, func() {
-						if w.once(e).Retryable() {
+						reason := w.once(e)
+						if reason.Retryable() {
 							left = append(left, e)
 						}
 						waiting--
@@ -135,8 +136,12 @@ func (w *world) fenceUnlessRecorded(h *holder) clientCall {
 	fence := w.fence(h)
 	return clientCall{0, fence.what, func(n *node, asked moment) error {
 		reply, err := n.ListHolders(context.Background(), &api.ListHoldersRequest{Host: h.host})
-		if err != nil || reply.Holders[0].Fenced && w.reach(fenceFinishedAlone) {
+		if err != nil {
 			return err
+		}
+		if reply.Holders[0].Fenced {
+			w.reach(fenceFinishedAlone)
+			return nil
 		}
 		return fence.serve(n, asked)
 	}}

@@ -194,7 +194,9 @@ func (h *historian) written(row *claim, head ids.Layer) {
 
 // granted excuses only a shard that has yet to hear of another's loss.
 func (h *historian) granted(c *claim) {
-	w, shard, flaw := h.w, c.chain[0].Shard, h.flaw(c)
+	w := h.w
+	shard := c.chain[0].Shard
+	flaw := h.flaw(c)
 	if h.recovered && slices.ContainsFunc(w.oracle.holders, func(o *holder) bool { return o.fenced != 0 && o.number() == c.holder }) {
 		w.breach("granted to the fenced: %s", c.name)
 	}

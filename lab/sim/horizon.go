@@ -58,7 +58,8 @@ func (w *world) catchUp() {
 			}
 			return err
 		}})
-		if lag != 0 && lag < window*3/2 && w.reach(horizonCaughtUp) {
+		if lag != 0 && lag < window*3/2 {
+			w.reach(horizonCaughtUp)
 			return
 		}
 	}

@@ -13,7 +13,9 @@ import (
 
 // forced takes back those promises that rested on a shard's lost commits, and no others.
 func (h *historian) forced(c *cluster, lost version) {
-	w, was, is := h.w, lost.view(c.id), h.view(c.id)
+	w := h.w
+	was := lost.view(c.id)
+	is := h.view(c.id)
 	w.reachIf(!h.recovered, forcedWhileRecovering)
 	h.states[c.id] = is.State()
 	h.forcedAt[c.id] = moment(w.step)

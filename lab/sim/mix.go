@@ -83,10 +83,15 @@ func (w *world) drawMix() mix {
 // favourLinks makes the races of links likely. They need a slow network between
 // shards, and a parent that loses all its other references meanwhile.
 func (m *mix) favourLinks(w *world) {
-	m.Shards, m.Template, m.Actions = max(m.Shards, 2), true, 5+w.rand.IntN(20)
-	m.Span, m.Pace, m.Window = time.Minute, 4*time.Second, oneOf[time.Duration](w, 10, 30, 3600)*time.Second
+	m.Shards = max(m.Shards, 2)
+	m.Template = true
+	m.Actions = 5 + w.rand.IntN(20)
+	m.Span = time.Minute
+	m.Pace = 4 * time.Second
+	m.Window = oneOf[time.Duration](w, 10, 30, 3600) * time.Second
 	m.Faults.LateBetweenShards = oneOf(w, 0.1, 0.3, 0.5)
-	m.Weights["fork"], m.Weights["purge"] = 50, oneOf(w, 5, 20)
+	m.Weights["fork"] = 50
+	m.Weights["purge"] = oneOf(w, 5, 20)
 }
 
 // favourClocks tempts the horizon: the node and some clients are ahead, while
@@ -96,20 +101,27 @@ func (m *mix) favourClocks(w *world) {
 	m.Joins = false
 	m.Template = false
 	m.Actions = 60
-	m.Span, m.Pace, m.Window = 30*time.Second, time.Second, oneOf[time.Duration](w, 10, 3600)*time.Second
+	m.Span = 30 * time.Second
+	m.Pace = time.Second
+	m.Window = oneOf[time.Duration](w, 10, 3600) * time.Second
 	m.NodesAhead = true
 	m.ClientsAhead = true
 	m.Faults = faults{WildToken: 0.3}
-	m.Weights["checkpoint"], m.Weights["clock"] = 50, 15
+	m.Weights["checkpoint"] = 50
+	m.Weights["clock"] = 15
 }
 
 // favourLosses gives a forced start something to lose: links, names and fences,
 // on several shards. Its actions are those of one spell.
 func (m *mix) favourLosses(w *world) {
-	m.Shards, m.Template, m.Actions = oneOf(w, 1, 2, 2, 2, 3, 3), true, 8+w.rand.IntN(25)
+	m.Shards = oneOf(w, 1, 2, 2, 2, 3, 3)
+	m.Template = true
+	m.Actions = 8 + w.rand.IntN(25)
 	m.Span = oneOf[time.Duration](w, 10, 20, 40) * time.Second
 	m.Pace = m.Span / oneOf[time.Duration](w, 4, 8, 16)
-	m.Weights["fork"], m.Weights["purge"], m.Weights["rename"] = oneOf(w, 10, 40), oneOf(w, 0, 5, 15), oneOf(w, 0, 5, 20)
+	m.Weights["fork"] = oneOf(w, 10, 40)
+	m.Weights["purge"] = oneOf(w, 0, 5, 15)
+	m.Weights["rename"] = oneOf(w, 0, 5, 20)
 }
 
 // distrustStore adds the faults of a store that lies, and often a second bucket.

@@ -31,13 +31,19 @@ func (w *world) rename() {
 	name := oneOf(w, snapshotNames...)
 	old := w.oracle.lastNamed[name]
 	if w.chance(0.6) {
-		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
+		w.client(w.upTo(8*maxHop), func() {
+			w.try(w.end(to))
+			w.try(w.getName(name))
+		})
 	}
 	w.try(w.setName(w.newNaming(name, to)))
 	w.try(w.getName(name))
 	if w.chance(0.4) { // the same race again, on a snapshot that has an intent
 		w.try(w.setName(w.newNaming(name, nil)))
-		w.client(w.upTo(8*maxHop), func() { w.try(w.end(to)); w.try(w.getName(name)) })
+		w.client(w.upTo(8*maxHop), func() {
+			w.try(w.end(to))
+			w.try(w.getName(name))
+		})
 		w.sleep(w.upTo(8 * maxHop))
 		w.try(w.setName(w.newNaming(name, to)))
 		w.try(w.getName(name))
@@ -85,7 +91,8 @@ func (w *world) setName(s *naming) clientCall {
 		if s.outcome != "" && s.outcome != outcome {
 			w.failf("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
 		}
-		s.outcome, s.refused = outcome, err != nil
+		s.outcome = outcome
+		s.refused = err != nil
 		if err == nil && s.done == 0 {
 			w.oracle.named(s.req.Name, reply.Previous, s.arrived, s)
 			w.note(&s.done)

@@ -78,7 +78,11 @@ func (w *world) takeOver(shard ids.Shard) (owns bool) {
 
 // takeOverSoon watches a shard that has just started, but not for ever.
 func (w *world) takeOverSoon(shard ids.Shard) {
-	for end := w.now + maxLate; w.now < end && !w.takeOver(shard); {
+	for end := w.now + maxLate; w.now < end; {
+		owns := w.takeOver(shard)
+		if owns {
+			return
+		}
 		w.sleep(time.Second)
 	}
 }

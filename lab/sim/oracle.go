@@ -92,7 +92,8 @@ func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *laye
 	}
 	l := &layer{id: id, name: name, spec: spec, parent: parent, depth: 1, deleteConfirmed: o.unnamed[id]}
 	if parent != nil {
-		l.depth, parent.children = parent.depth+1, append(parent.children, l)
+		l.depth = parent.depth + 1
+		parent.children = append(parent.children, l)
 	}
 	o.layers = append(o.layers, l)
 	o.byID[id] = l
@@ -117,7 +118,7 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 
 func (o *oracle) endAsked(r *ref) {
 	for l := r.layer; l != nil && !r.endAsked; l = l.parent {
-		l.guards = l.guards - 1
+		l.guards--
 		l.dropped = moment(o.w.step)
 	}
 	r.endAsked = true
@@ -198,7 +199,8 @@ func (o *oracle) alarm(shard ids.Shard, why string) {
 	if l := o.robbed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
 		o.w.failf("alarm raised: shard %d is paused with %q", shard, why)
 	}
-	o.alarmed = o.w.reach(lossNoticed)
+	o.alarmed = true
+	o.w.reach(lossNoticed)
 }
 
 // described checks a layer in a reply to a call that arrived at asked.

@@ -96,7 +96,8 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			}
 			return errStore
 		}
-		if !land() {
+		landed := land()
+		if !landed {
 			return errStore
 		}
 		w.sleep(w.delay())
@@ -113,7 +114,8 @@ func (b *bucket) denies(p path) bool {
 		return false
 	}
 	b.lied = true
-	return b.w.reach(p)
+	b.w.reach(p)
+	return true
 }
 
 // NoteStale objects to every stale record, because the simulation's buckets are never copied.

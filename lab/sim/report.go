@@ -195,11 +195,8 @@ func (f Family) Table(p Paths) string {
 	return b.String()
 }
 
-// reach returns true, so that it can end a condition.
-func (w *world) reach(p path) bool {
-	w.reached[p] = 1
-	return true
-}
+// reach records that this schedule has reached a rare path.
+func (w *world) reach(p path) { w.reached[p] = 1 }
 
 func (w *world) reachIf(reached bool, p path) {
 	if reached {

@@ -102,7 +102,8 @@ func (s *scheduler) newTask() *coroutine {
 			t.turn = nil
 		}
 	})
-	t.stop, t.resume = stop, func() {
+	t.stop = stop
+	t.resume = func() {
 		s.current = t
 		next()
 		s.current = nil

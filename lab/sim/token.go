@@ -67,10 +67,12 @@ func (r *request) clientCall(w *world) clientCall {
 	}
 	return clientCall{to, r.String, func(n *node, asked moment) error {
 		if r.arrived == 0 {
-			r.arrived, r.sealable = asked, w.oracle.uploaded(r.layer)
+			r.arrived = asked
+			r.sealable = w.oracle.uploaded(r.layer)
 		}
 		r.copies++
-		began, honest := w.now, w.oracle.age(r) >= 0
+		began := w.now
+		honest := w.oracle.age(r) >= 0
 		w.oracle.sawFuture = w.oracle.sawFuture || !honest
 		err := r.serve(n, asked)
 		if reason := reasonOf(err); err != nil && !reason.Retryable() {
@@ -101,24 +103,36 @@ func (r *request) serve(n *node, asked moment) error {
 			req.Target = &api.PinRequest_Snapshot{Snapshot: r.snapshot.name}
 		}
 		reply, err := n.Pin(ctx, req)
-		if err == nil && o.granted(r, reply.Hold.Id, asked) {
+		if err != nil {
+			return err
+		}
+		consistent := o.granted(r, reply.Hold.Id, asked)
+		if consistent {
 			o.pinned(r, reply, asked)
 		}
-		return err
+		return nil
 	case add:
 		reply, err := n.AddLayers(ctx, &api.AddLayersRequest{Token: token, Holder: r.holder.name, Parent: target, Layers: r.specs})
-		if err == nil && o.granted(r, reply.Hold.Id, asked) {
+		if err != nil {
+			return err
+		}
+		consistent := o.granted(r, reply.Hold.Id, asked)
+		if consistent {
 			o.added(r, reply, asked)
 		}
-		return err
+		return nil
 	}
 	labels := map[string]string{"layers": fmt.Sprint(r.layer.depth)}
 	reply, err := n.Publish(ctx, &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target, Labels: labels})
-	if err == nil && o.granted(r, reply.Snapshot.Id, asked) {
+	if err != nil {
+		return err
+	}
+	consistent := o.granted(r, reply.Snapshot.Id, asked)
+	if consistent {
 		o.made(r, r.layer, nil, !reply.Snapshot.Deleted, asked)
 		o.sealed(r.layer)
 	}
-	return err
+	return nil
 }
 
 // decided takes a token's outcome, of which there may be only one (P3).
@@ -209,9 +223,11 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 		w.reach(refusedMismatch)
 		return
 	case reason == api.HolderFenced:
-		rightly = r.holder.fenceAsked && w.reach(refusedFenced)
+		rightly = r.holder.fenceAsked
+		w.reachIf(rightly, refusedFenced)
 	case reason == api.ChainTooDeep:
-		rightly = r.depth() > schema.MaxDepth && w.reach(refusedTooDeep)
+		rightly = r.depth() > schema.MaxDepth
+		w.reachIf(rightly, refusedTooDeep)
 	case r.snapshot != nil:
 		rightly = (gone || reason == api.SnapshotDeleted) && r.snapshot.endAsked
 	case r.layer == nil:
@@ -220,11 +236,13 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 		w.reachIf(gone, refusedForgotten)
 		w.reachIf(!gone, refusedCondemned)
 	case reason == api.LayerNotSealed && r.verb == pin:
-		rightly = !r.layer.sealed.before(r.arrived) && w.reach(refusedUnsealed)
+		rightly = !r.layer.sealed.before(r.arrived)
+		w.reachIf(rightly, refusedUnsealed)
 	case reason == api.LayerNotSealed && r.verb == publish:
 		rightly = !r.sealable
 	}
-	if o.decided(r, string(reason), asked) && !rightly {
+	consistent := o.decided(r, string(reason), asked)
+	if consistent && !rightly {
 		w.failf("wrongful refusal: %v got %s", r, reason)
 	}
 	if r.snapshot == nil && r.layer != nil && (reason == api.LayerCondemned || reason == api.NotFound) {

@@ -46,7 +46,8 @@ func (w *world) baitTrap() {
 	w.mix.Shards = max(w.mix.Shards, 2)
 	w.mix.Joins = w.mix.Joins || w.trap.call == "JoinShard"
 	if w.chance(0.7) {
-		w.mix.Faults, w.mix.Actions = faults{Impatient: w.mix.Faults.Impatient}, 1+w.rand.IntN(8)
+		w.mix.Faults = faults{Impatient: w.mix.Faults.Impatient}
+		w.mix.Actions = 1 + w.rand.IntN(8)
 	}
 }
 
@@ -79,7 +80,9 @@ func (w *world) nameAndDrop() {
 	w.forkAround()
 	// A start that is forced on shard 0 would end both sides of the call.
 	elsewhere := slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil || r.layer.id.Shard == 0 })
-	if s, name := lately(w, elsewhere), oneOf(w, snapshotNames...); s != nil {
+	s := lately(w, elsewhere)
+	name := oneOf(w, snapshotNames...)
+	if s != nil {
 		w.try(w.setName(w.newNaming(name, s)))
 		if w.trap.call == "ClearSnapshot" {
 			w.try(w.setName(w.newNaming(name, nil)))

@@ -161,7 +161,8 @@ func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err erro
 	end := history.Event{Op: history.End, Result: history.OK}
 	err = errors.Join(err, r.stop(), ctx.Err())
 	if err != nil {
-		end.Result, end.Detail = history.Failed, err.Error()
+		end.Result = history.Failed
+		end.Detail = err.Error()
 	}
 	end.Start = r.record.Now()
 	r.record.Add(end)

@@ -85,14 +85,20 @@ func Measure(ctx context.Context, dir string, layers int) (Result, error) {
 		return Result{}, fmt.Errorf("loading: %w", err)
 	}
 	r := Result{Layers: len(c.heads) * depth}
-	idle, err := c.holdDuring(ctx, func() error { clock.Sleep(ctx, calm); return ctx.Err() })
+	idle, err := c.holdDuring(ctx, func() error {
+		clock.Sleep(ctx, calm)
+		return ctx.Err()
+	})
 	var busy latency.Histogram
 	for i := 0; i < collections && err == nil; i++ {
 		var during latency.Histogram
 		during, err = c.holdDuring(ctx, func() error { return cmp.Or(c.collect(ctx, i, &r), ctx.Err()) })
 		busy.Merge(during)
 	}
-	r.P50, r.P99, r.IdleP50, r.IdleP99 = busy.Millis(0.5), busy.Millis(0.99), idle.Millis(0.5), idle.Millis(0.99)
+	r.P50 = busy.Millis(0.5)
+	r.P99 = busy.Millis(0.99)
+	r.IdleP50 = idle.Millis(0.5)
+	r.IdleP99 = idle.Millis(0.99)
 	return r, err
 }
 
@@ -128,7 +134,8 @@ func (c *catalog) load(ctx context.Context, chains int) error {
 func (c *catalog) addChain(ctx context.Context) error {
 	var top digest.Digest
 	for level := range depth {
-		data, labels := blob(len(c.heads), level), map[string]string{}
+		data := blob(len(c.heads), level)
+		labels := map[string]string{}
 		if level > 0 {
 			labels[parentLabel] = top.String()
 		}
@@ -158,7 +165,8 @@ func (c *catalog) collect(ctx context.Context, chain int, r *Result) error {
 	if err != nil {
 		return err
 	}
-	r.Locked, r.Took = append(r.Locked, stats.Elapsed().Milliseconds()), append(r.Took, time.Since(began).Milliseconds())
+	r.Locked = append(r.Locked, stats.Elapsed().Milliseconds())
+	r.Took = append(r.Took, time.Since(began).Milliseconds())
 	if _, err := os.Stat(filepath.Join(c.dir, "blobs", "sha256", digest.FromBytes(blob(chain, 0)).Encoded())); !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("chain %d was not reclaimed", chain)
 	}
@@ -197,11 +205,13 @@ func (c *catalog) holdDuring(ctx context.Context, happen func() error) (latency.
 // lets a lease name one that is gone.
 func (c *catalog) hold(ctx context.Context, head digest.Digest) (lease leases.Lease, _ error) {
 	err := c.Update(func(tx *bolt.Tx) (err error) {
-		ctx, manager := boltutil.WithTransaction(ctx, tx), metadata.NewLeaseManager(c.DB)
+		ctx := boltutil.WithTransaction(ctx, tx)
+		manager := metadata.NewLeaseManager(c.DB)
 		if _, err := c.ContentStore().Info(ctx, head); err != nil {
 			return err
 		}
-		if lease, err = manager.Create(ctx, leases.WithID(fmt.Sprint(rand.Uint64()))); err != nil {
+		lease, err = manager.Create(ctx, leases.WithID(fmt.Sprint(rand.Uint64())))
+		if err != nil {
 			return err
 		}
 		return manager.AddResource(ctx, lease, leases.Resource{ID: head.String(), Type: "content"})

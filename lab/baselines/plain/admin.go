@@ -61,7 +61,8 @@ func (s *Server) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*a
 	var top ids.Layer
 	var err error
 	if req.Parent != "" {
-		if top, err = ids.ParseLayer(req.Parent); err != nil {
+		top, err = ids.ParseLayer(req.Parent)
+		if err != nil {
 			return nil, invalid(err)
 		}
 	}
@@ -75,9 +76,12 @@ func (s *Server) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*a
 		var layers, snapshots [][]any
 		depths := make([]int, len(req.Layers))
 		for i, f := range req.Layers {
-			id, parent := first+uint64(i), top.Serial
-			if depths[i] = above + 1; f.Back > 0 {
-				parent, depths[i] = id-uint64(f.Back), depths[i-int(f.Back)]+1
+			id := first + uint64(i)
+			parent := top.Serial
+			depths[i] = above + 1
+			if f.Back > 0 {
+				parent = id - uint64(f.Back)
+				depths[i] = depths[i-int(f.Back)] + 1
 			}
 			layers = append(layers, []any{id, parent, f.Size, depths[i], int(api.LayerState_LAYER_STATE_SEALED), schema.SyntheticName, f.Sha256})
 			if f.Publish {

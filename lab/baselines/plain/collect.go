@@ -68,7 +68,8 @@ func (s *Server) deleteObjects(ctx context.Context, doomed []uint64) (gone []uin
 		var keys []string
 		for _, serial := range doomed {
 			if s.bucket(serial) == bucket {
-				serials, keys = append(serials, serial), append(keys, repository.Key(ids.Layer{Serial: serial}))
+				serials = append(serials, serial)
+				keys = append(keys, repository.Key(ids.Layer{Serial: serial}))
 			}
 		}
 		if len(keys) == 0 {

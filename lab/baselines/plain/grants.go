@@ -72,7 +72,8 @@ func (g *grant) hold(layer uint64) *api.Hold {
 func (s *Server) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	g, err := parseGrant(req.Token, req.Holder)
 	snapshot, badID := ids.ParseSnapshot(req.GetSnapshot())
-	if err = errors.Join(err, badID); err != nil {
+	err = errors.Join(err, badID)
+	if err != nil {
 		return nil, invalid(err)
 	}
 	reply := &api.PinResponse{}
@@ -87,7 +88,8 @@ func (s *Server) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 		var l layer
 		_, err := pgx.ForEachRow(rows, l.fields(), func() (err error) {
 			sealed := l.reply(api.LayerState_LAYER_STATE_SEALED)
-			if reply.Chain = append(reply.Chain, sealed); req.Presign {
+			reply.Chain = append(reply.Chain, sealed)
+			if req.Presign {
 				sealed.Transfer, err = transfer(s.bucket(l.id).PresignGet(sealed.Key, transferLife))
 			}
 			return err
@@ -97,7 +99,8 @@ func (s *Server) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 	if err := s.db.SendBatch(ctx, &b).Close(); err != nil {
 		return nil, explain(err)
 	}
-	if reply.Hold = g.hold(head); !g.live {
+	reply.Hold = g.hold(head)
+	if !g.live {
 		reply.Chain = nil
 	}
 	slices.Reverse(reply.Chain)
@@ -116,7 +119,10 @@ func (s *Server) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 	var sums [][]byte
 	for _, spec := range req.Layers {
 		sum, _ := hex.DecodeString(spec.Sha256)
-		if kinds, sizes, sums = append(kinds, spec.Kind), append(sizes, spec.Size), append(sums, sum); len(sum) != 32 {
+		kinds = append(kinds, spec.Kind)
+		sizes = append(sizes, spec.Size)
+		sums = append(sums, sum)
+		if len(sum) != 32 {
 			err = errors.New("malformed sha256")
 		}
 	}
@@ -128,10 +134,12 @@ func (s *Server) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 		[16]byte(g.token), g.holder.Number, parent.Serial, kinds, sizes, sums).Scan(&g.made, &added, &g.live); err != nil {
 		return nil, explain(err)
 	}
-	reply, l := &api.AddLayersResponse{}, layer{id: parent.Serial}
+	reply := &api.AddLayersResponse{}
+	l := layer{id: parent.Serial}
 	for i := 0; i < len(added) && err == nil; i++ {
 		l = layer{added[i], l.id, kinds[i], sizes[i], sums[i]}
-		if reply.Layers = append(reply.Layers, l.reply(api.LayerState_LAYER_STATE_OPEN)); req.Presign && g.live {
+		reply.Layers = append(reply.Layers, l.reply(api.LayerState_LAYER_STATE_OPEN))
+		if req.Presign && g.live {
 			reply.Layers[i].Transfer, err = transfer(s.bucket(l.id).PresignPut(l.key(), l.size, [32]byte(l.sum), transferLife))
 		}
 	}
@@ -143,7 +151,8 @@ func (s *Server) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 func (s *Server) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
 	g, err := parseGrant(req.Token, req.Holder)
 	head, badID := ids.ParseLayer(req.Head)
-	if err = errors.Join(err, badID); err != nil {
+	err = errors.Join(err, badID)
+	if err != nil {
 		return nil, invalid(err)
 	}
 	verified, err := s.verify(ctx, head.Serial)
@@ -153,7 +162,8 @@ func (s *Server) Publish(ctx context.Context, req *api.PublishRequest) (*api.Pub
 	snapshot := &api.Snapshot{Head: req.Head, Namespace: cmp.Or(req.Namespace, "default"), Labels: req.Labels}
 	err = s.db.QueryRow(ctx, `SELECT * FROM publish($1, $2, $3, $4, $5, $6)`,
 		[16]byte(g.token), g.holder.Number, head.Serial, verified, snapshot.Namespace, req.Labels).Scan(&g.made, &g.live)
-	snapshot.Id, snapshot.Deleted = ids.Snapshot{Serial: g.made}.String(), !g.live
+	snapshot.Id = ids.Snapshot{Serial: g.made}.String()
+	snapshot.Deleted = !g.live
 	return &api.PublishResponse{Snapshot: snapshot}, explain(err)
 }
 
@@ -166,7 +176,10 @@ func (s *Server) verify(ctx context.Context, head uint64) (open []uint64, err er
 	var checks errgroup.Group
 	var l layer
 	_, err = pgx.ForEachRow(rows, l.fields(), func() error {
-		bucket, key, size, sum := s.bucket(l.id), l.key(), l.size, [32]byte(l.sum)
+		bucket := s.bucket(l.id)
+		key := l.key()
+		size := l.size
+		sum := [32]byte(l.sum)
 		open = append(open, l.id)
 		checks.Go(func() error { return bucket.Verify(ctx, key, size, sum) })
 		return nil

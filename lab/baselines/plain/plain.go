@@ -51,7 +51,8 @@ func Create(ctx context.Context, url, database string, connections int, buckets 
 	if err != nil {
 		return nil, errors.New("the database's URL is malformed")
 	}
-	settings.MinConns, settings.MaxConns = int32(connections), int32(connections)
+	settings.MinConns = int32(connections)
+	settings.MaxConns = int32(connections)
 	// Statements are prepared. Plan each once, and never for a table that was empty at the time.
 	maps.Copy(settings.ConnConfig.RuntimeParams, map[string]string{
 		"plan_cache_mode": "force_generic_plan", "enable_seqscan": "off", "enable_bitmapscan": "off",
@@ -63,7 +64,8 @@ func Create(ctx context.Context, url, database string, connections int, buckets 
 		return &pgconn.DeadlineContextWatcherHandler{Conn: c.Conn(), DeadlineDelay: 10 * time.Second}
 	}
 	s := &Server{url: url, buckets: buckets}
-	if s.db, err = pgxpool.NewWithConfig(ctx, settings); err != nil {
+	s.db, err = pgxpool.NewWithConfig(ctx, settings)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := s.db.Exec(ctx, schemaSQL); err != nil {
@@ -82,7 +84,8 @@ func (s *Server) Close() { s.db.Close() }
 
 // Handler serves the API.
 func (s *Server) Handler() http.Handler {
-	serveMux, uncompressed := http.NewServeMux(), connect.WithCompressMinBytes(1<<20)
+	serveMux := http.NewServeMux()
+	uncompressed := connect.WithCompressMinBytes(1 << 20)
 	serveMux.Handle(api.NewRepositoryServiceHandler(s, uncompressed))
 	serveMux.Handle(api.NewAdminServiceHandler(s, uncompressed))
 	serveMux.Handle("GET "+mux.Path, mux.NewHandler(s,

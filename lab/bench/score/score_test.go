@@ -14,7 +14,9 @@ func healthy(spoil func(second int, t *Tally)) Timeline {
 	l := Timeline{}
 	for second := range 60 {
 		t := l.At(second)
-		t.Counts[Offered], t.Counts[References], t.Counts[Requests] = 1000, 1000, 2500
+		t.Counts[Offered] = 1000
+		t.Counts[References] = 1000
+		t.Counts[Requests] = 2500
 		t.Counts[Dropped] = 200
 		if second >= 3 {
 			t.Counts[Gone] = 200

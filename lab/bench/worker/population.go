@@ -179,7 +179,8 @@ func (p *population) claim(s *snapshot) bool {
 	s.due = true
 	p.owed--
 	for len(p.doomed) > 0 && p.doomed[0].due {
-		p.doomed[0], p.doomed = nil, p.doomed[1:]
+		p.doomed[0] = nil
+		p.doomed = p.doomed[1:]
 	}
 	if chance(lastPinShare) {
 		p.lastPins = append(p.lastPins, s)

@@ -78,7 +78,8 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 	}
 	p := &pin{host: host, hold: hold, snapshot: s}
 	w.mu.Lock()
-	p.slot, w.running = len(w.running), append(w.running, p)
+	p.slot = len(w.running)
+	w.running = append(w.running, p)
 	w.readsOwed += w.Workload.ReadShare
 	w.mu.Unlock()
 	w.sometimes("a pin", w.replayPin(p))
@@ -159,7 +160,9 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	var on *client.Hold
 	if p := w.buildOn(len(sources)); p != nil {
 		defer p.builders.Done()
-		host, parent, s.parent = p.host, p.hold.Head(), p.snapshot
+		host = p.host
+		parent = p.hold.Head()
+		s.parent = p.snapshot
 		on = p.hold
 	}
 	w.log.count(intended, score.Requests)
@@ -233,7 +236,12 @@ func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, publ
 	})
 	// Two for one makes up for lost time, and never in a burst.
 	for i := 0; i < 2 && w.pace.Load().KeepPace; i++ {
-		if early := w.snapshots.overdue(w.Workload.LiveFor.Min); early != nil && w.snapshots.claim(early) {
+		early := w.snapshots.overdue(w.Workload.LiveFor.Min)
+		if early == nil {
+			continue
+		}
+		claimed := w.snapshots.claim(early)
+		if claimed {
 			go w.delete(early)
 		}
 	}
@@ -270,7 +278,8 @@ func (w *worker) insist(what string, send func(context.Context) error) bool {
 	w.log.count(now, score.Requests)
 	slow := time.AfterFunc(Timeout, func() { w.miss(now, what, context.DeadlineExceeded) })
 	err := send(w.ctx)
-	if slow.Stop() && err != nil {
+	inTime := slow.Stop()
+	if inTime && err != nil {
 		w.failed(now, what, err)
 	}
 	return err == nil

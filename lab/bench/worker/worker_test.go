@@ -100,7 +100,10 @@ func TestWrongChainsAreViolations(t *testing.T) {
 		"held layer": func(a *api.PinResponse) { a.Hold.Layer = a.Chain[0].Id },
 		"released":   func(a *api.PinResponse) { a.Hold.Released = true },
 	} {
-		w := against(t, func(_ *worker, a *api.PinResponse) error { lie(a); return nil })
+		w := against(t, func(_ *worker, a *api.PinResponse) error {
+			lie(a)
+			return nil
+		})
 		w.restore(t.Context(), time.Now())
 		if n := seen(w).Counts[score.Violations]; (n == 0) != (name == "honest") {
 			t.Errorf("%s: %d violations", name, n)
@@ -147,18 +150,24 @@ func TestReplaysMustRepeatTheFirstAnswer(t *testing.T) {
 		again   func(*api.PinResponse)
 		wrong   bool
 	}{
-		"still held":      {unsent, func(*api.PinResponse) {}, false},
-		"being released":  {sent, released, false},
-		"released":        {acknowledged, released, false},
-		"held again":      {acknowledged, func(*api.PinResponse) {}, true},
-		"released early":  {unsent, released, true},
-		"a second hold":   {acknowledged, func(a *api.PinResponse) { released(a); a.Hold.Id += "2" }, true},
+		"still held":     {unsent, func(*api.PinResponse) {}, false},
+		"being released": {sent, released, false},
+		"released":       {acknowledged, released, false},
+		"held again":     {acknowledged, func(*api.PinResponse) {}, true},
+		"released early": {unsent, released, true},
+		"a second hold": {acknowledged, func(a *api.PinResponse) {
+			released(a)
+			a.Hold.Id += "2"
+		}, true},
 		"a shorter chain": {unsent, func(a *api.PinResponse) { a.Chain = a.Chain[1:] }, true},
 	} {
 		answers := make(chan func(*api.PinResponse), 2)
 		answers <- func(*api.PinResponse) {}
 		answers <- c.again
-		w := against(t, func(_ *worker, a *api.PinResponse) error { (<-answers)(a); return nil })
+		w := against(t, func(_ *worker, a *api.PinResponse) error {
+			(<-answers)(a)
+			return nil
+		})
 		w.restore(t.Context(), time.Now())
 		w.running[0].release.store(c.release)
 		if wrong, err := w.replayPin(w.running[0])(t.Context()); err != nil || (wrong != nil) != c.wrong {

@@ -156,9 +156,12 @@ var allowed = map[string]func(story){
 		e.Things[0].Gone = true
 		e.Chain = ""
 	},
-	"a token that expires after its hold":  func(s story) { refuse(s.again("pin", 65), tokenExpired) },
-	"a release whose reply is lost":        func(s story) { s["release"].Result = h.Unavailable },
-	"a fence in place of the release":      func(s story) { delete(s, "release"); s.move("fence", 40) },
+	"a token that expires after its hold": func(s story) { refuse(s.again("pin", 65), tokenExpired) },
+	"a release whose reply is lost":       func(s story) { s["release"].Result = h.Unavailable },
+	"a fence in place of the release": func(s story) {
+		delete(s, "release")
+		s.move("fence", 40)
+	},
 	"a zombie that finds its layer gone":   func(s story) { s.again("read", 55).Result = h.Missing },
 	"a DELETE that is repeated much later": func(s story) { s.again("sweep leaf", 75) },
 	"a seal that fails on a false 404":     func(s story) { s.refuseSeal(9.1) },
@@ -248,10 +251,14 @@ var forbidden = map[Rule]map[string]func(story){
 		"a token expires early": func(s story) { refuse(s.again("pin", 45), tokenExpired) },
 	},
 	Reclaimed: {
-		"garbage stays":        func(s story) { s["empty bucket"].Keys = s["full bucket"].Keys },
-		"a late part stays":    func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("leaf") + h.SecondPart} },
-		"a stray stays":        func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("stray")} },
-		"a fence leaks a hold": func(s story) { delete(s, "release"); s.move("fence", 40); s.again("holds", 75).Settled = true },
+		"garbage stays":     func(s story) { s["empty bucket"].Keys = s["full bucket"].Keys },
+		"a late part stays": func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("leaf") + h.SecondPart} },
+		"a stray stays":     func(s story) { s["empty bucket"].Keys = []string{key("decoy"), key("stray")} },
+		"a fence leaks a hold": func(s story) {
+			delete(s, "release")
+			s.move("fence", 40)
+			s.again("holds", 75).Settled = true
+		},
 	},
 	LeavesFirst: {
 		"the root goes first":                 func(s story) { s.move("sweep root", 48) },
@@ -273,7 +280,10 @@ var forbidden = map[Rule]map[string]func(story){
 		"a holder is fenced by nobody":    func(s story) { s.refusedPinAt(25, holderFenced) },
 		"a layer with no bytes is sealed": func(s story) { delete(s, "upload root") },
 		"a sealed layer is open again":    func(s story) { s.refusedPinAt(25, layerNotSealed) },
-		"a token expires before its hold": func(s story) { s["begin"].Setting.TokenWindow = 0; refuse(s.again("pin", 25), tokenExpired) },
+		"a token expires before its hold": func(s story) {
+			s["begin"].Setting.TokenWindow = 0
+			refuse(s.again("pin", 25), tokenExpired)
+		},
 		"a deletion shows, and then not": func(s story) {
 			s["delete"].Result = h.Unavailable
 			s.again("get", 33)
@@ -298,12 +308,20 @@ var forbidden = map[Rule]map[string]func(story){
 	UniqueIDs: {
 		"a layer's ID is issued twice": func(s story) {
 			e := s.again("add", 5)
-			e.Token, e.Things[0].Token, e.Things[0].ID = token(8), token(8), "second"
+			e.Token = token(8)
+			e.Things[0].Token = token(8)
+			e.Things[0].ID = "second"
 		},
-		"a hold's ID is issued twice":                func(s story) { s.pinAt(25).Things[0].ID = "hold" },
-		"a holder's ID is issued again after a loss": func(s story) { s.lose(1); s.again("register", 32).Name = "later" },
-		"a layer's ID is issued again after a loss":  func(s story) { s.lose(3); s.again("add", 32).Things[0].ID = "second" },
-		"two boots get one holder":                   func(s story) { s.again("register", 3).Boot = "2" },
+		"a hold's ID is issued twice": func(s story) { s.pinAt(25).Things[0].ID = "hold" },
+		"a holder's ID is issued again after a loss": func(s story) {
+			s.lose(1)
+			s.again("register", 32).Name = "later"
+		},
+		"a layer's ID is issued again after a loss": func(s story) {
+			s.lose(3)
+			s.again("add", 32).Things[0].ID = "second"
+		},
+		"two boots get one holder": func(s story) { s.again("register", 3).Boot = "2" },
 	},
 	Recovers: {
 		"a node exits":            func(s story) { s.at(25, "exit", h.Event{Op: h.Exit, Result: h.Failed}) },
@@ -316,13 +334,28 @@ var forbidden = map[Rule]map[string]func(story){
 		"a copy sweeps, even garbage": func(s story) { s["sweep leaf"].Node = h.Copy },
 	},
 	SurvivesLoss: {
-		"a hold in the logs is lost":    func(s story) { s.lose(22); s["survey"].Things = []h.Thing{snapshot} },
-		"its root is not in the bucket": func(s story) { s.lose(22); s["survey"].Keys = []string{key("leaf")} },
-		"it is swept after the resume":  func(s story) { s.lose(22); s.move("discard", 60) },
+		"a hold in the logs is lost": func(s story) {
+			s.lose(22)
+			s["survey"].Things = []h.Thing{snapshot}
+		},
+		"its root is not in the bucket": func(s story) {
+			s.lose(22)
+			s["survey"].Keys = []string{key("leaf")}
+		},
+		"it is swept after the resume": func(s story) {
+			s.lose(22)
+			s.move("discard", 60)
+		},
 	},
 	UntilResume: {
-		"a forgotten snapshot is swept": func(s story) { s.lose(3); s.move("sweep leaf", 33) },
-		"its root is not in the bucket": func(s story) { s.lose(3); s["survey"].Keys = []string{key("leaf")} },
+		"a forgotten snapshot is swept": func(s story) {
+			s.lose(3)
+			s.move("sweep leaf", 33)
+		},
+		"its root is not in the bucket": func(s story) {
+			s.lose(3)
+			s["survey"].Keys = []string{key("leaf")}
+		},
 	},
 	Consistent: {
 		"Check finds a problem": func(s story) { s.at(85, "check", h.Event{Op: h.Inspection, Problems: []string{"a link is left"}}) },

@@ -115,10 +115,12 @@ func (c *checker) makeLayers(e *history.Event) string {
 			c.fail(UniqueIDs, "layer %s has the key %q, which does not come from its ID", id(got.ID), got.Key)
 		}
 		l.Layer = history.Layer{ID: got.ID, Parent: parent, Spec: e.Specs[i], Key: got.Key, State: history.Sealed}
-		l.depth, l.chain = 1, history.Extend("", l.Layer)
+		l.depth = 1
+		l.chain = history.Extend("", l.Layer)
 		if parent != "" {
 			l.parent = c.layer(parent)
-			l.depth, l.chain = l.parent.depth+1, history.Extend(l.parent.chain, l.Layer)
+			l.depth = l.parent.depth + 1
+			l.chain = history.Extend(l.parent.chain, l.Layer)
 		}
 		c.made = append(c.made, l)
 		parent = got.ID

@@ -57,7 +57,9 @@ func (l *life) allow(s stage, from time.Duration) { l.allowed[s] = min(l.allowed
 func (l *life) see(low, high stage, when span) {
 	s := sighting{when, low, high}
 	for i := 0; i < len(l.sightings); i += 2 {
-		if first, last := &l.sightings[i], &l.sightings[i+1]; first.low == low && first.high == high {
+		first := &l.sightings[i]
+		last := &l.sightings[i+1]
+		if first.low == low && first.high == high {
 			if s.end < first.end {
 				*first = s
 			}

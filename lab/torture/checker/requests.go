@@ -145,7 +145,9 @@ func (c *checker) finishRequest(r *request) {
 	if r.answer == "" {
 		return
 	}
-	switch op, result := r.outcome.op, r.outcome.result; {
+	op := r.outcome.op
+	result := r.outcome.result
+	switch {
 	case result == history.OK:
 		c.finishGrant(r)
 	case result == holderFenced:

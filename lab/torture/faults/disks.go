@@ -160,7 +160,10 @@ func (f *fault) amnesia() {
 	}
 	defer f.disks.Unlock()
 	nodes, count := f.victims()
-	if count == 0 || !f.claim(nodes...) {
+	if count == 0 {
+		return
+	}
+	if !f.claim(nodes...) {
 		return
 	}
 	majority := min(len(nodes), f.Replicas)/2 + 1
@@ -248,7 +251,10 @@ func (f *fault) loseNode() {
 	}
 	defer f.disks.Unlock()
 	nodes, count := f.victims()
-	if count == 0 || f.lost == f.founders-1 || !f.claim(nodes...) {
+	if count == 0 || f.lost == f.founders-1 {
+		return
+	}
+	if !f.claim(nodes...) {
 		return
 	}
 	victim := nodes[0]

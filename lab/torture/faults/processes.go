@@ -53,7 +53,7 @@ func (p *process) supervise(record *history.Recorder) error {
 	for _, crash := range p.Crashes()[p.exits:] {
 		e := history.Event{Op: history.Exit, Start: record.Now(), Name: p.Name, Result: history.Failed, Detail: crash.Error()}
 		if p.excuses > 0 {
-			p.excuses = p.excuses - 1
+			p.excuses--
 			e.Result = "after damage"
 		}
 		p.exits++
@@ -232,7 +232,10 @@ func (f *fault) addShard() {
 	}
 	defer f.disks.Unlock()
 	nodes := f.shuffled()
-	if f.addedShards == f.MoreShards || !f.claim(nodes[0]) {
+	if f.addedShards == f.MoreShards {
+		return
+	}
+	if !f.claim(nodes[0]) {
 		return
 	}
 	f.addedShards++

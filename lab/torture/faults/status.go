@@ -44,7 +44,10 @@ func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
 func (in *Injector) caughtUp(ctx context.Context, n *process) bool {
 	var r report
 	text, err := in.ask(ctx, n)
-	if err != nil || json.Unmarshal(text, &r) != nil || len(r.Members) == 0 {
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	if err != nil || len(r.Members) == 0 {
 		return false
 	}
 	for shard, members := range r.Members {

@@ -43,7 +43,9 @@ func scheme(c *tls.Config) string {
 // Secure comes before the first FrontNode. The proxies must read what they carry,
 // so they end TLS, and go on with the credential of the caller's role.
 func (n *Network) Secure(node, client *certs.Credential) {
-	n.asNode, n.asClient, n.serverTLS = newLeg(node.ClientTLS()), newLeg(client.ClientTLS()), node.ServerTLS()
+	n.asNode = newLeg(node.ClientTLS())
+	n.asClient = newLeg(client.ClientTLS())
+	n.serverTLS = node.ServerTLS()
 	n.serverTLS.ClientAuth = tls.RequireAndVerifyClientCert
 	n.serverTLS.NextProtos = []string{"h2", "http/1.1"}
 }

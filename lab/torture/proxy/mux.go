@@ -40,7 +40,10 @@ func (s *splice) run() {
 	defer s.caller.Close()
 	replies := bufio.NewReader(s.node)
 	response, err := http.ReadResponse(replies, s.upgrade)
-	if err != nil || response.Write(s.caller) != nil {
+	if err == nil {
+		err = response.Write(s.caller)
+	}
+	if err != nil {
 		return
 	}
 	go eachFrame(bufio.NewReader(s.caller), s.node, s.request)

@@ -204,7 +204,10 @@ func TestTheStoreMisbehaves(t *testing.T) {
 	during(SlowDown, 1, func() bool { return put(ctx, "refused") != nil })
 	during(LosePutReply, 1, func() bool { return put(ctx, "unconfirmed") != nil && count() == 20 })
 	during(ShortListing, 1, func() bool { return count() == 2 && must(list()).IsTruncated })
-	during(BrokenListing, 1, func() bool { _, err := list(); return err != nil })
+	during(BrokenListing, 1, func() bool {
+		_, err := list()
+		return err != nil
+	})
 	during(StaleListing, 1, func() bool { return put(ctx, "new") == nil && count() == 20 })
 	must(0, s3.RemoveObject(ctx, account.Bucket, "new", minio.RemoveObjectOptions{}))
 	for mishap, key := range map[Mishap]string{DenyLayer: "layers/a", DenyOwnObject: "tidemark/a"} {

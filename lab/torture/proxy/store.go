@@ -189,7 +189,10 @@ func (s store) deleteAllBut(ctx context.Context, m message, b batch, failing []s
 	if len(rest.Objects) > 0 {
 		m.body, _ = xml.Marshal(rest)
 		answer := s.write(ctx, s.sign(m), LateDelete, LoseDeleteReply)
-		if answer == nil || answer.status != http.StatusOK || xml.Unmarshal(answer.body, &result) != nil {
+		if answer == nil || answer.status != http.StatusOK {
+			return answer
+		}
+		if err := xml.Unmarshal(answer.body, &result); err != nil {
 			return answer
 		}
 	}
@@ -210,8 +213,11 @@ func confirmed(answer *reply, m message, b batch, keys []string) []string {
 	if m.Method == http.MethodDelete && (answer.status == http.StatusNoContent || answer.status == http.StatusNotFound) {
 		return keys
 	}
+	if answer.status != http.StatusOK {
+		return nil
+	}
 	var result batchResult
-	if answer.status != http.StatusOK || xml.Unmarshal(answer.body, &result) != nil {
+	if err := xml.Unmarshal(answer.body, &result); err != nil {
 		return nil
 	}
 	said := map[string]bool{}

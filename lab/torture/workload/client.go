@@ -160,7 +160,9 @@ func (c *client) attempt(ctx context.Context, request history.Event) Answer {
 	defer cancel()
 	n := c.pick()
 	a := Answer{Event: request}
-	a.Node, a.Start, a.Result = n.url, c.record.Now(), history.OK
+	a.Node = n.url
+	a.Start = c.record.Now()
+	a.Result = history.OK
 	if err := a.send(ctx, n.stubs[rand.N(len(n.stubs))]); err != nil {
 		a.Result = string(api.ReasonOf(err))
 		a.Detail = fmt.Sprintf("%.200s", err)
@@ -204,7 +206,8 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 			request.Layers = append(request.Layers, declare(s))
 		}
 		r, err := stub.AddLayers(ctx, request)
-		a.Things, a.Layers = []history.Thing{holdOf(r.GetHold())}, a.take(r.GetLayers())
+		a.Things = []history.Thing{holdOf(r.GetHold())}
+		a.Layers = a.take(r.GetLayers())
 		return err
 	case history.Publish:
 		r, err := stub.Publish(ctx, &api.PublishRequest{Token: a.Token, Holder: a.Holder, Head: a.Layer,
@@ -232,8 +235,9 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 		_, err = stub.FenceHost(ctx, &api.FenceHostRequest{Holder: a.Holder, Reason: "torture"})
 	default:
 		size := []int32{0, 7, 1000}[rand.N(3)]
-		for page, err := a.listPage(ctx, stub, size, ""); page != "" || err != nil; page, err = a.listPage(ctx, stub, size, page) {
-			if err != nil {
+		for page := ""; ; {
+			page, err = a.listPage(ctx, stub, size, page)
+			if err != nil || page == "" {
 				return err
 			}
 		}

@@ -132,7 +132,9 @@ func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, e
 	var shards int
 	persist(ctx, func() bool {
 		topology, failure := w.Topology(ctx)
-		w.repository, shards, err = topology.GetRepository(), len(topology.GetLeaders()), failure
+		w.repository = topology.GetRepository()
+		shards = len(topology.GetLeaders())
+		err = failure
 		return w.repository != "" && shards > 0
 	})
 	if ctx.Err() != nil {
